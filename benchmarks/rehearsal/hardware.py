@@ -33,6 +33,7 @@ class Hardware:
     slowness: float = 1.0  # of a core while all are busy, against one of this machine's
     spread: float = 0.1  # the standard deviation of the logarithms of the machines' speeds
 
+    logs: bool = False  # the gridders' disks keep every unit until it is in checkpoints
     is_remote: bool = True  # the store is Ceph, and not a folder
     fetch_cost: float = FETCH_SECONDS
     write_cost: float = WRITE_SECONDS

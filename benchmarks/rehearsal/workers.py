@@ -60,6 +60,7 @@ STOPPING_SECONDS = 0.5
 """How long a unit that is called off goes on holding its core."""
 
 _SHORT_BYTES = 64 << 20
+_PROBE_SECONDS = 0.02
 _PATIENCE = QUIET_SECONDS + PING_SECONDS  # with a silent peer
 
 Reply = Future[Any]
@@ -153,6 +154,15 @@ class StandInRuntime:
             self.machines[node].lost_at = self.clock.now()
         for worker in self._workers.values():
             worker.miss_lost_peers()
+
+    def starve(self, node: str, times: float) -> None:
+        """Make a machine's cores so many times slower for good, with the units that are on them."""
+        machine = self.machines[node]
+        machine.slowness *= times
+        machine.facet_worker.slowness *= times
+        for worker in self._workers.values():
+            if worker.machine is machine and isinstance(worker, _Gridder):
+                worker.slow_down(times)
 
     def unsaved_units(self, run: str) -> dict[FacetIncarnation, int]:
         """Return a run's resident shards, and how many units each has that no checkpoint does."""
@@ -310,6 +320,11 @@ class _Gridder(_Worker):
             attempt.stalled_at, wait = self.now(), _PATIENCE * self._waits_for_lost_host(attempt)
             self.runtime.clock.at(self.now() + wait, self._end_stall, attempt)
 
+    def slow_down(self, times: float) -> None:
+        if attempt := self._on_core:
+            attempt.ends += (times - 1) * (attempt.ends - self.now())
+            self.runtime.clock.at(attempt.ends, self._end_if_due, attempt)
+
     def _lost_among(self, hosts: Iterable[Worker]) -> list[Worker]:
         return [each for each in hosts if self.runtime.machines[each.node].lost_at < math.inf]
 
@@ -384,7 +399,7 @@ class _Gridder(_Worker):
             sent += int(sums.sum())
             machine.link_out.carry(now, sent)
             held = min(sent, workload.plan.unit_image_bytes)
-            report = UnitGriddedReport(held, most, 1, size, spent)
+            report = UnitGriddedReport(held, most, 1, size, spent, workload.hardware.logs)
         attempt.ends, attempt.outcome, attempt.seconds = ends, report, seconds
         self.runtime.clock.at(ends, self._end_if_due, attempt)
 
@@ -469,8 +484,11 @@ class _FacetWorker(_Worker):
         self._watch: tuple[Reply, str] | None = None  # of a neighbour
         self._cleaned_at: dict[tuple[str, FacetIncarnation], float] = {}
 
-    time_test_calculation = _answering(0.02)
     make_room = forget = _answering(None)
+
+    def time_test_calculation(self, reply: Reply) -> None:
+        seconds = _PROBE_SECONDS * self.machine.facet_worker.slowness
+        self.answer(reply, seconds, self.now() + seconds)
 
     def introduce(self, reply: Reply, *_: object) -> None:
         self._pulls.clear()

@@ -1,33 +1,8 @@
 from skyfacet.scheduler.messages import Worker
-from skyfacet.scheduler.stragglers import (
-    PROBES,
-    CutOffDetector,
-    LaggingWorkerDetector,
-    SlowWorkerDetector,
-)
+from skyfacet.scheduler.stragglers import CutOffDetector, LaggingWorkerDetector
 
 WORKERS = [Worker(name, name, 1) for name in "abcd"]
 LAST = WORKERS[-1]
-
-
-def probed(*rounds: tuple[float, ...]) -> SlowWorkerDetector:
-    speeds = SlowWorkerDetector()
-    for seconds in rounds:
-        for worker, each in zip(WORKERS, seconds, strict=True):
-            speeds.record(worker, each)
-    return speeds
-
-
-def test_a_worker_is_sluggish_only_while_it_is_slow_every_time() -> None:
-    slow, sound = (1, 1, 1, 10), (1, 1, 1, 1)
-    assert probed(slow).needs_retiming(LAST)
-    assert probed(*[slow] * PROBES).sluggish == {LAST}
-    assert not probed(*[slow] * PROBES, sound).sluggish
-    assert not probed(*[slow, sound] * PROBES, slow).sluggish
-
-
-def test_nobody_is_sluggish_when_all_slow_down() -> None:
-    assert not probed((1, 1, 1, 1), *[(10, 10, 10, 10)] * PROBES).sluggish
 
 
 def test_only_a_few_nodes_without_the_store_are_stranded_and_only_after_a_while():
@@ -45,10 +20,6 @@ def test_a_node_is_not_stranded_while_the_store_is_slow_for_most():
     stranding, flags = CutOffDetector(), dict.fromkeys("abcd", True) | {"a": False}
     assert not any(stranding.update(flags, now, slow="bc") for now in range(100))
     assert [stranding.update(flags, now, slow="b") for now in (100, 120)] == [set(), {"a"}]
-
-
-def test_a_worker_is_not_sluggish_for_being_busy_while_its_peers_happen_to_be_idle() -> None:
-    assert not probed((6, 6, 6, 6), *[(1, 1, 1, 6)] * PROBES).sluggish
 
 
 def test_no_worker_lags_until_the_others_have_had_the_time_for_several_units() -> None:

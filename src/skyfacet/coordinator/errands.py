@@ -75,10 +75,12 @@ class Errands:
         return self._sound(self._fleet.facet_workers) or self._fleet.facet_workers
 
     def _least_busy(self, kind: type, failed: set[str]) -> Worker | None:
-        """Of equally busy nodes, choose the longest unused, so that a repeat goes elsewhere."""
+        """Of equally busy nodes, choose a quick one that is long unused, as a repeat needs."""
+        slow = self._fleet.sluggish
 
-        def rank(worker: Worker) -> tuple[int, int, Worker]:
-            return self._busy[worker.node, kind], self._last.get(worker.node, 0), worker
+        def rank(worker: Worker) -> tuple[int, bool, int, Worker]:
+            node = worker.node
+            return self._busy[node, kind], worker in slow, self._last.get(node, 0), worker
 
         others = [each for each in self._candidates() if each.node not in failed]
         best = min(others or self._candidates(), key=rank, default=None)

@@ -23,7 +23,7 @@ from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.overload import UnitWindow
 from skyfacet.scheduler.silence import CEILING, AdaptivePingTimeout
-from skyfacet.scheduler.stragglers import SlowWorkerDetector
+from skyfacet.scheduler.speeds import NodeSpeeds
 from skyfacet.workers.actor import WorkerActor
 
 log = logging.getLogger(__name__)
@@ -101,7 +101,7 @@ class WorkerFleet:
         self.pinged: dict[Worker, float] = {}
         """When each member was sent a ping that it has yet to answer."""
         self.pacer = Pacer()
-        self.speeds = SlowWorkerDetector()
+        self.speeds = NodeSpeeds()
         self.links = SlowLinkDetector()
         self.window = UnitWindow()
         self.silence = AdaptivePingTimeout()
@@ -114,8 +114,8 @@ class WorkerFleet:
     @property
     def sluggish(self) -> set[Worker]:
         """The facet workers that have a slow processor or a slow link."""
-        behind_slow_links = (each for each in self.facet_workers if each.node in self.links.slow)
-        return self.speeds.sluggish.union(behind_slow_links if self.links.slow else ())
+        nodes = self.speeds.slow(self._clock.now()).keys() | self.links.slow
+        return {each for each in self.facet_workers if each.node in nodes} if nodes else set()
 
     def is_gridder_excluded(self, gridder: Worker, sick: Container[str] = ()) -> bool:
         """Return whether a gridder should get no units: its link is slow, and others can do its
@@ -257,7 +257,8 @@ class WorkerFleet:
         self.facet_workers.discard(worker)
         if not any(each.node == worker.node for each in chain(self.facet_workers, self.gridders)):
             self.heard.pop(worker.node, None)
-        self.speeds.forget(worker)
+        if was_facet_worker:
+            self.speeds.forget_probes(worker.node)
         self.pinged.pop(worker, None)
         self._on_loss(worker, member, was_facet_worker, stalled)
         for outcome in member.calls:

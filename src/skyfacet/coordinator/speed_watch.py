@@ -1,6 +1,7 @@
 """Timing each node's processor and link, so that a slow one cannot hold a pass back."""
 
 import asyncio
+import logging
 from bisect import bisect_left, insort
 from collections import deque
 from contextlib import suppress
@@ -9,13 +10,16 @@ from itertools import count, islice
 from skyfacet.coordinator import link_watch
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.fleet import Spawn, WorkerFleet, WorkerLostError
-from skyfacet.coordinator.liveness import GRIDDER_PINGS_PER_SECOND, LivenessWatch
+from skyfacet.coordinator.liveness import LivenessWatch
 from skyfacet.scheduler.links import LONGEST_LULL, Probe
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.silence import CEILING
 from skyfacet.workers.facet_worker import FacetWorker
 
+log = logging.getLogger(__name__)
+
 PROBE_SECONDS = 3.0
+PROBES_PER_SECOND = 50  # of the whole cluster, at most
 DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 
 LINK_SECONDS = 1.0
@@ -46,18 +50,18 @@ class SpeedWatch:
         self._ring.remove(host)
 
     async def _keep_probing(self, worker: Worker) -> None:
+        fleet, node = self._fleet, worker.node
         with suppress(WorkerLostError):
             for turn in count():
-                period = PROBE_SECONDS * max(
-                    1.0, len(self._fleet.members) / GRIDDER_PINGS_PER_SECOND
-                )
-                soon = turn == 0 or self._fleet.speeds.needs_retiming(worker)
+                period = max(PROBE_SECONDS, len(fleet.facet_workers) / PROBES_PER_SECOND)
+                soon = turn == 0 or fleet.speeds.needs_retiming(node, self._clock.now())
                 await asyncio.sleep(DOUBT_SECONDS if soon else period)
-                seconds = await self._fleet.command(
-                    worker, CEILING, FacetWorker.time_test_calculation
-                )
-                if worker in self._fleet.members:
-                    self._fleet.speeds.record(worker, seconds)
+                seconds = await fleet.command(worker, CEILING, FacetWorker.time_test_calculation)
+                if worker in fleet.members:
+                    was_sound = fleet.speeds.slowness(node, now := self._clock.now()) == 1
+                    fleet.speeds.record_probe(node, seconds, now)
+                    if was_sound and (times := fleet.speeds.slowness(node, now)) > 1:
+                        log.warning("Node %s is %.1f times as slow as the others", node, times)
 
     async def _keep_timing_link(self, host: Worker) -> None:
         """Time the link of a facet worker's node, and retire the node's workers if it turns slow.

@@ -29,6 +29,7 @@ from skyfacet.scheduler.messages import (
 from skyfacet.scheduler.offers import Deliveries, OfferedUnit, Offers, Parcel, Takers
 from skyfacet.scheduler.residency import FacetsByHost
 from skyfacet.scheduler.schedule import DropFacetOrder, ReleaseAttemptOrder, Schedule, UnitAttempt
+from skyfacet.scheduler.speeds import FAR_SLOWER
 from skyfacet.state.records import Checkpoint
 from skyfacet.store import Ref
 
@@ -38,6 +39,9 @@ A facet takes no units while it is folded, so a short interval could otherwise s
 
 MIN_REPLAY_SECONDS = 5.0
 """However few units are gridded again, it takes about so long."""
+
+QUICKEST_SAVE_SECONDS = 1.0
+"""No checkpoint that matters takes less on a sound host."""
 
 FEW_SAVES = 4
 """So many checkpoints may always be under way, and on a large cluster as many as `REST` allows on
@@ -149,7 +153,7 @@ class InvertSchedule(Schedule):
         self._interval = checkpoint_seconds
         stagger = np.linspace(0.5, 1, facet_count)
         self._save_due: list[float] = (now + checkpoint_seconds * stagger).tolist()
-        self._began, self._faults, self._last_fault = now, 0, -math.inf
+        self._faults, self._last_fault = 0, -math.inf
         self._save_seconds = 0.5 + plan.facet_bytes / 1e8  # a guess, until one has been timed
         self._latest_save = [0.0] * self._reach.shape[1]  # its seconds, by layer
         self._share_reaching: list[float] = (self._shares @ self._reach).tolist()  # likewise
@@ -531,14 +535,22 @@ class InvertSchedule(Schedule):
     def move_facets_off_workers(self, incarnations: Iterable[FacetIncarnation], now: float) -> None:
         """Move facets off their workers, once they have a fresh checkpoint.
 
-        The wait for that is no longer than it would take to replay their units instead.
+        The wait for that is no longer than it would take to replay their units instead. A far
+        slower host is not even asked, if the gridders' logs make that the quicker way.
         """
         for incarnation in incarnations:
-            if not self._is_ready(incarnation.facet):
-                self.counts["facets_moved"] += 1
-                self._moved.add(incarnation.facet)
-                self.facets.away.add(incarnation.facet)
-                self._leaving[incarnation] = now + self._replay_seconds(incarnation.facet, now)
+            if self._is_ready(facet := incarnation.facet):
+                continue
+            self.counts["facets_moved"] += 1
+            self._moved.add(facet)
+            self.facets.away.add(facet)
+            slowness = self.speeds.slowness(incarnation.host.node, now)
+            is_starved = slowness >= FAR_SLOWER
+            seconds = (self._regridding_seconds if is_starved else self._replay_seconds)(facet, now)
+            if is_starved and seconds < slowness * QUICKEST_SAVE_SECONDS:
+                self.evict_facet(incarnation)
+            else:
+                self._leaving[incarnation] = now + seconds
                 self._leave(incarnation, now)
 
     def _move_as_precaution(self, incarnations: list[FacetIncarnation], now: float) -> None:
@@ -546,8 +558,8 @@ class InvertSchedule(Schedule):
         soon = now + MIN_REPLAY_SECONDS
         self._may_stay |= {each for each in incarnations if self._leaving.get(each, now) > soon}
 
-    def _takes_precautions(self) -> bool:
-        return not self._stayed and super()._takes_precautions()
+    def _takes_precautions(self, slowness: float = 1.0) -> bool:
+        return not self._stayed and super()._takes_precautions(slowness)
 
     def _replay_seconds(self, facet: int, now: float) -> float:
         """Estimate how long it would take to make a facet's unsaved work again.
@@ -557,6 +569,14 @@ class InvertSchedule(Schedule):
         age, saved = now - self._saved_at[facet], self._units_saved[facet]
         share = float((self._units_in[facet] - saved) / max(self._units_in.max() - saved, 1))
         return min(age, max(MIN_REPLAY_SECONDS, share * age))
+
+    def _regridding_seconds(self, facet: int, now: float) -> float:
+        """Estimate the same for only those units that no gridder still has."""
+        since_saved = (self._gridded_before | self._has[:, facet]) & ~self._durable[:, facet]
+        gone = self._has[:, facet] & since_saved
+        gone[[*self._logged, *self._griddings]] = False
+        share = self._shares[gone].sum() / (self._shares[since_saved].sum() or 1)
+        return float(share) * (now - self._saved_at[facet])
 
     def _leave(self, incarnation: FacetIncarnation, now: float) -> None:
         if not (self.facets.is_current(incarnation) and self._is_unsaved(incarnation.facet)):
@@ -592,6 +612,9 @@ class InvertSchedule(Schedule):
         if not self.facets.away:
             self.pace.starve(elapsed * len(self.blocked))
         for incarnation in [each for each, until in self._leaving.items() if now > until]:
+            is_store_sound = self.paused_until < self._saved_at[incarnation.facet]
+            if is_store_sound and self.speeds.slowness(incarnation.host.node, now) >= FAR_SLOWER:
+                self._may_stay.discard(incarnation)  # it would take as long again to finish there
             self._stop_waiting(incarnation)
         if self.winding_down and self._is_drained():
             self._resting.clear()

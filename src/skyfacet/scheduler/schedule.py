@@ -29,7 +29,8 @@ from skyfacet.scheduler.model_copies import shards_to_read, spare_copies
 from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, assign_facets_to_workers
 from skyfacet.scheduler.racks import separate_copies
 from skyfacet.scheduler.residency import FacetLocations
-from skyfacet.scheduler.stragglers import BrokenConnections, LaggingWorkerDetector
+from skyfacet.scheduler.speeds import FAR_SLOWER, NodeSpeeds
+from skyfacet.scheduler.stragglers import SLOWER, BrokenConnections, LaggingWorkerDetector
 from skyfacet.scheduler.tail import MANY_GRIDDERS, LateUnits, Queued, may_repeat
 
 OVERDUE = 3.0
@@ -49,7 +50,11 @@ HOSTS_PER_MOVE = 4
 STORE_PAUSE = 1.0
 REBALANCE_SECONDS = 5.0
 NEARLY_STREAMED = 0.9
-"""The fraction of a pass beyond which moving a facet as a precaution costs more than it saves."""
+"""The fraction of a pass beyond which moving a facet as a precaution costs more than it saves.
+What is left counts for more on a slow host."""
+
+SHORT_PASS_SECONDS = 30.0
+"""Until a pass has lasted so long, only a far slower host is worth the cost of leaving it."""
 
 _STALLED = "Its calls to the store hang."
 
@@ -107,6 +112,8 @@ class Schedule(ABC):
         self.quarantined: int | None = None
         """The unit that is being tried alone, while the rest of the pass waits."""
         self.cuts = BrokenConnections()
+        self.speeds = NodeSpeeds()
+        """Which nodes are slow. A coordinator puts the cluster's record in its place."""
         self.pace = LaggingWorkerDetector(
             4 + plan.facet_bytes / 1e8, now
         )  # a window outlasts a fold or a save
@@ -122,7 +129,7 @@ class Schedule(ABC):
         """The seconds that all successful attempts have spent computing and waiting."""
         self.first_begun: float | None = None
         self.last_succeeded: float | None = None
-        self.last_served = now
+        self.last_served = self._began = now
         self.paused_until = -math.inf
         self._given_way = 0  # to so many calls
         self.cost, self.longest_unit = float(plan.costs.sum()), float(plan.costs.max())
@@ -148,7 +155,7 @@ class Schedule(ABC):
         self._writing: Counter[Worker] = Counter()  # those, by gridder
         self._by_unit: dict[int, list[UnitAttempt]] = {}  # only those whose result we still want
         self._cost_done = self._seconds_taken = 0.0
-        self._late, self._overdue = LateUnits(), list[int]()
+        self._late, self._overdue, self._stranded = LateUnits(), list[int](), list[int]()
         self._shunned: dict[Worker, float] = {}
         self._times_shunned: Counter[Worker] = Counter()
         self._rebalance_due = now + REBALANCE_SECONDS
@@ -212,8 +219,8 @@ class Schedule(ABC):
         """The same for facets that could stay, so that the move is worth no lost work."""
         self.move_facets_off_workers(incarnations, now)
 
-    def _takes_precautions(self) -> bool:
-        return self.fraction_processed < NEARLY_STREAMED
+    def _takes_precautions(self, slowness: float = 1.0) -> bool:
+        return (1 - self.fraction_processed) * slowness > 1 - NEARLY_STREAMED
 
     # Going on from an earlier coordinator
 
@@ -265,6 +272,7 @@ class Schedule(ABC):
         if self._withholds_units(now):
             return False
         has_one = self.quarantined is not None or self._has_pending_unit()
+        has_one = has_one or self._last_without_rival(self._stranded) is not None
         return has_one or self._unit_to_repeat(now) is not None
 
     def _withholds_units(self, now: float) -> bool:
@@ -290,11 +298,17 @@ class Schedule(ABC):
                 return alone if due else None
             self.failures.clear(self._work(Part.UNIT, alone))
             self.quarantined = None
+        slowness = self.speeds.slowness(gridder.node, now)
+        stranded = self._last_without_rival(self._stranded)
+        if stranded is not None and slowness == 1 and (idle or self._has_pending_unit()):
+            return stranded
         if not self._has_pending_unit():
             # One that still writes may be the very gridder that is overdue.
-            is_free = idle and not self._writing[gridder]
+            is_free = idle and not self._writing[gridder] and slowness == 1
             return self._unit_to_repeat(now, self._late.is_slow(gridder.node)) if is_free else None
         _, unit = self._pending[0]
+        if slowness > 1 and self._is_better_left(unit, gridder, gridders, now):
+            return None
         if self._by_home:
             crowd = gridders or len(self._by_gridder)
             pace = self._seconds_taken / self._cost_done if self._cost_done else OVERDUE
@@ -310,6 +324,32 @@ class Schedule(ABC):
         rest = self._pending_cost + self.remote_store * under_way
         in_time = self._seconds_until_finished(unit, gridder) * gridders <= rest
         return unit if idle or in_time or not gridders else None
+
+    def _is_better_left(self, unit: int, slow: Worker, gridders: int, now: float) -> bool:
+        """Return whether a slow gridder would end this unit last, and quick ones are at work."""
+        seconds = self.speeds.slowness(slow.node, now) * self._seconds_until_finished(unit, slow)
+        return self._outlasts_pass(unit, seconds, gridders) and any(
+            self.speeds.slowness(each.gridder.node, now) == 1 for each in self.running.values()
+        )
+
+    def _outlasts_pass(self, unit: int, seconds: float, gridders: int) -> bool:
+        """Return whether so many planned seconds outlast both the pass and the unit elsewhere."""
+        rest = (self._pending_cost + self._cost_on_cores / 2) / gridders if gridders else math.inf
+        return seconds > max(rest, float(self.plan.costs[unit]))
+
+    def find_stranded_units(self, gridders: int, now: float) -> None:
+        """Put those units first in line that slow nodes have begun, and would end last.
+
+        The costliest units go first, so to repeat them only at the end would make a long tail.
+        """
+        slow, late = self.speeds.slow(now), list[UnitAttempt]()
+        pace = self._seconds_taken / self._cost_done if self._cost_done else math.inf
+        for each in self.running.values() if slow else ():
+            if (slowness := slow.get(each.gridder.node)) and not each.alone:
+                left = slowness * each.cost - (now - each.since) / max(pace, 1e-9)
+                if self._outlasts_pass(each.unit, left, gridders):
+                    late.append(each)
+        self._stranded = sorted((each.unit for each in late), key=self.plan.costs.__getitem__)
 
     def _may_try(self, unit: int, node: str, now: float) -> bool:
         work = self._work(Part.UNIT, unit)
@@ -511,11 +551,14 @@ class Schedule(ABC):
             queues = ((at, map(self._queued, own)) for at, own in self._by_gridder.items() if own)
             self._late.review(queues if is_tail else (), now)
         for units in self._overdue, self._late.units if is_tail and not only_overdue else []:
-            while units and len(self._by_unit.get(units[-1], ())) != 1:
-                units.pop()
-            if units:
-                return units[-1]
+            if (unit := self._last_without_rival(units)) is not None:
+                return unit
         return None
+
+    def _last_without_rival(self, units: list[int]) -> int | None:
+        while units and len(self._by_unit.get(units[-1], ())) != 1:
+            units.pop()
+        return units[-1] if units else None
 
     def _overdue_units(self, now: float) -> Iterator[int]:
         """Yield the units of the oldest attempts that have no rival, while those are overdue."""
@@ -609,17 +652,19 @@ class Schedule(ABC):
         laggard = self.pace.lagging_worker(list(hosts), gridders, now)
         # Those that take the facets become busier, which must not make them the next to go.
         few = sluggish and len(self.demand(now).shunned) < len(workers) / 4
-        foreseen = sluggish if few and self._takes_precautions() else ()
+        foreseen = [e for e in sluggish if few and e in hosts and self._is_worth_leaving(e, now)]
         cut_off = self.cuts.cut_off(hosts, gridders, now)
         candidates = [
             *((host, "gridders cannot reach it") for host in cut_off),
             (laggard, "it holds the pass back"),
             *((host, "its processor or its link is slow") for host in foreseen),
         ]
+        if laggard and self.speeds.slowness(laggard.node, now) == 1:
+            self.speeds.report(laggard.node, SLOWER, now)
         for host, reason in candidates:
             away = [each for each in self.facets.current.values() if each.facet in self.facets.away]
-            # The pass waits for every move, so among many hosts those that are cut off go together.
-            joins = host in cut_off and HOSTS_PER_MOVE * (len(self.facets.away) + 1) <= len(hosts)
+            # The pass waits for every move, so among many hosts several go together.
+            joins = HOSTS_PER_MOVE * (len(self.facets.away) + 1) <= len(hosts)
             if host and host in hosts and (joins or not self.facets.away):
                 if any(each.host == host for each in away):
                     continue
@@ -637,6 +682,11 @@ class Schedule(ABC):
                     moved[host] = reason
         return moved
 
+    def _is_worth_leaving(self, host: Worker, now: float) -> bool:
+        slowness = self.speeds.slowness(host.node, now)
+        is_trifling = 1 < slowness < FAR_SLOWER and now < self._began + SHORT_PASS_SECONDS
+        return not is_trifling and self._takes_precautions(slowness)
+
     def rebalance(
         self,
         others: Collection[FacetMemoryDemand],
@@ -651,6 +701,8 @@ class Schedule(ABC):
         if self.facets.away or now < self._rebalance_due or not self._takes_precautions():
             return
         self._rebalance_due = now + REBALANCE_SECONDS
+        if not self.has_units_left:  # hosts that have finished would draw one that is catching up
+            return
         shunned, hosts = {*avoided, *self.demand(now).shunned}, self.facets.by_host().values()
         usable = workers - shunned
         fair = math.ceil(len(self.facets.current) / max(len(usable), 1))

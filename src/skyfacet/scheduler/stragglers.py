@@ -1,6 +1,6 @@
 """Finding who holds a pass back: a slow facet worker, or a worker or node that is cut off."""
 
-from collections import Counter, defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from statistics import median, median_low
 
@@ -11,10 +11,6 @@ SLOWER = 3.0
 FIRST_BENCH, LONGEST_BENCH = 10.0, 120.0
 COMPLAINING_NODES = 8
 """A facet is moved once so many more nodes cannot reach it than cannot reach the median one."""
-
-SLUGGISH, PROBES, PEERS = 4.0, 3, 3
-"""A worker is slow if it takes this many times the median, in so many probes, among so many
-peers."""
 
 STRANDED_SECONDS = 15.0
 """The seconds that a node may be cut off from the store: far longer than nodes take to agree on
@@ -47,39 +43,6 @@ class CutOffDetector:
         self._stranded &= failing
         self._stranded |= {name for name in few if now >= self._since[name] + STRANDED_SECONDS}
         return set(self._stranded)
-
-
-class SlowWorkerDetector:
-    """A detector of slow facet workers, from how long each takes over one small, fixed task.
-
-    This finds a slow worker before it is given facets, and before it holds anyone up: one that
-    just keeps pace with the stream would still take many times as long to finish.
-    """
-
-    def __init__(self) -> None:
-        self._seconds: dict[Worker, deque[float]] = {}
-        self._slow_in_a_row: Counter[Worker] = Counter()
-
-    @property
-    def sluggish(self) -> set[Worker]:
-        return {worker for worker, count in self._slow_in_a_row.items() if count >= PROBES}
-
-    def needs_retiming(self, worker: Worker) -> bool:
-        """Return whether a worker has begun to look slow, so that it should be timed again soon."""
-        return 0 < self._slow_in_a_row[worker] < PROBES
-
-    def record(self, worker: Worker, seconds: float) -> None:
-        """Judge a probe against each peer's slowest of late, since its own work delays it too."""
-        others = [max(recent) for each, recent in self._seconds.items() if each != worker]
-        self._seconds.setdefault(worker, deque(maxlen=PROBES)).append(seconds)
-        if len(others) >= PEERS and seconds > SLUGGISH * median(others):
-            self._slow_in_a_row[worker] += 1
-        else:
-            del self._slow_in_a_row[worker]
-
-    def forget(self, worker: Worker) -> None:
-        self._seconds.pop(worker, None)
-        del self._slow_in_a_row[worker]
 
 
 class LaggingWorkerDetector:

@@ -187,7 +187,7 @@ class Pass(ABC, Generic[S, O]):
         self._store_watch = context.store_watch
         step, operation = fenced.run.step.name, type(job.operation).__name__
         schedule.report_to(context.failures, job.run, step, operation)
-        schedule.remote_store = context.store.remote
+        schedule.remote_store, schedule.speeds = context.store.remote, context.fleet.speeds
         schedule.start_numbering_from(context.fleet.fence * NUMBERS_PER_FENCE)
         self._report = PassProgressReport(schedule, self._now())
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
@@ -345,6 +345,7 @@ class Pass(ABC, Generic[S, O]):
 
     def tick(self) -> None:
         self._report.tick(len(self._fleet.gridders), self._now())
+        self.schedule.find_stranded_units(len(self._fleet.gridders), self._now())
         self.start_scheduled_calls()
 
     def start_scheduled_calls(self) -> None:
