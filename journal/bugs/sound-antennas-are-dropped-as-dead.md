@@ -16,5 +16,5 @@ Found by: an independent review of [the fix for dead antennas](dead-antenna-drow
 
 **Cost.** An ingest whose H5parm has small gains reads every row's time and antennas once more, in one process. That was not timed. A source file's record and an upload's axes gain fields in format 7.
 
-**Not covered.** An image of all directions measures no noise, which would take a pass over the data. So it drops, and names, a sound antenna that has under a hundredth of the usual amplitude in one of its directions. Gains that are uploaded over HTTP get the warnings only if their axes list `small` and `dead`.
+**Not covered.** An image of all directions does not measure the noise of gains under a hundredth of the usual amplitude. So it drops, and names, a sound antenna that has one in one of its directions. Gains that are uploaded over HTTP get the warnings only if their axes list `small` and `dead`.
 An ingest gives each antenna one verdict for all its small gains, from a sample of its rows.

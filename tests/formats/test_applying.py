@@ -188,6 +188,12 @@ def test_noise_is_told_from_any_sky_on_long_baselines(noise, usual_radians, sour
         assert is_noise(own[0], usual[0]) == (noise > 10)
 
 
+def test_a_view_that_no_sound_row_has_still_shows_that_an_antenna_is_quiet():
+    noise = np.random.default_rng(1).normal(size=(3, 100, 16, 2)) @ [1, 1j]
+    usual = np.array([500 + noise[1], np.nan * noise[1]])
+    assert not is_noise(np.array([300 * noise[0], noise[2]]), usual)
+
+
 @pytest.mark.parametrize("has_scaled_noise", [False, True])
 def test_an_ingest_finds_a_dead_antenna_beside_bright_sources(path, has_scaled_noise):
     amplitudes, dice = np.where(np.arange(9) == 5, 0.01, 1), np.random.default_rng(4)

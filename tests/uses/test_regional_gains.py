@@ -323,12 +323,56 @@ def test_antennas_near_a_null_in_one_direction_are_kept_and_any_that_are_not_are
     assert f"leaves out {names[5]} wherever" in said and f"keeps {', '.join(names[1:4])}," in said
 
 
-@pytest.mark.xfail(strict=True, reason="an image of all directions does not measure the noise")
 def test_a_dead_antenna_with_a_few_hundredths_of_the_usual_gain_is_left_out_too(case):
     (amplitudes := case.tables["amplitude"][2])[:, :, 5] *= 0.03  # while its data are as noisy
     image = case.client.image(case.imaged().id)
     amplitudes[:, :, 5] = np.nan
     assert reference.error(image, case.corrected_image(case.data)) < 1e-6
+
+
+def test_an_antenna_that_dies_for_a_while_keeps_its_other_times_though_it_has_a_null(case):
+    amplitudes, names = case.tables["amplitude"][2], SIMULATION.contents.antennas
+    amplitudes[1, :, 5] *= 0.03
+    amplitudes[::2, :, 5, 2] *= 0.03
+    run = case.imaged()
+    amplitudes[1, :, 5] = np.nan
+    assert reference.error(case.client.image(run.id), case.corrected_image(case.data)) < 1e-6
+    assert f"leaves out {names[5]} wherever their gains are small" in str(run.warnings)
+
+
+def test_large_dishes_are_kept_though_most_directions_lie_outside_their_beams(case):
+    amplitudes = case.tables["amplitude"][2]
+    amplitudes[:, :, :6, 1:] *= 0.04
+    amplitudes[1, 0, 0, 0] *= 0.04
+    image = case.client.image(case.imaged().id)
+    assert reference.error(image, case.corrected_image(case.data)) < 1e-6
+
+
+def test_antennas_whose_noise_is_as_small_as_their_gains_are_kept_beside_a_dead_one(case):
+    scales = np.where(np.arange(SIZES["antennas"]) < 6, 0.03, 1)
+    (amplitudes := case.tables["amplitude"][2])[:] *= scales[:, None, None]
+    scales[5] = 1
+    with edit(case.path) as main:
+        both = scales[main.getcol("ANTENNA1")] * scales[main.getcol("ANTENNA2")]
+        main.putcol("DATA", main.getcol("DATA") * both[:, None, None])
+    command("ingest", case.path, "--name", "mixed")
+    image = case.client.image(case.imaged("mixed").id)
+    amplitudes[:, :, 5] = np.nan
+    assert reference.error(image, case.corrected_image(stokes_i(case.path, "DATA"))) < 1e-6
+
+
+def test_a_dead_antenna_is_left_out_beside_a_sky_that_outshines_its_amplified_noise(case):
+    """The sky differs in each channel, but not from one time to the next."""
+    dice, amplitudes = np.random.default_rng(5), case.tables["amplitude"][2]
+    amplitudes[:], amplitudes[:, :, 5] = 1, 0.03
+    with edit(case.path) as main:
+        p, q, shape = main.getcol("ANTENNA1"), main.getcol("ANTENNA2"), main.getcol("DATA").shape
+        sky = 1e3 * dice.normal(size=(*[SIZES["antennas"]] * 2, len(HERTZ), 1, 2)) @ [1, 1j]
+        both = np.where((p == 5) | (q == 5), 0.03, 1)[:, None, None]
+        main.putcol("DATA", both * sky[p, q] + dice.normal(size=(*shape, 2)) @ [1, 1j])
+    command("ingest", case.path, "--name", "bright")
+    said = str(case.imaged("bright").warnings)
+    assert f"leaves out {SIMULATION.contents.antennas[5]} wherever their gains are small" in said
 
 
 def test_directions_that_are_all_far_from_the_sky_of_a_job_are_refused(case):

@@ -359,7 +359,7 @@ class Jobs(Api):
         elif isinstance(model, SourceList) and self.observation(name).pointing.stokes == "I":
             model.require_unpolarised()
         with (
-            self.gains_uploader([name], gains, needed or EVERYTHING) as applied,
+            self.gains_uploader([name], gains, needed or EVERYTHING, divides=False) as applied,
             self.model_uploader(
                 [name],
                 options,
@@ -541,13 +541,14 @@ class Jobs(Api):
         gains: str | Path | None,
         selection: Selection,
         keep: bool = True,
+        divides: bool = True,
     ) -> AbstractContextManager[str | None]:
         """Give the id of one value of a job's `gains`, first uploading it if it is an H5parm."""
         if not (gains and is_h5parm(gains)):
             return nullcontext(str(gains) if gains else None)
         from skyfacet.client.uploaded_gains import uploaded_gains  # which loads h5py
 
-        return uploaded_gains(self, gains, self.find(names), selection, keep)
+        return uploaded_gains(self, gains, self.find(names), selection, keep, divides)
 
     @contextmanager
     def model_uploader(

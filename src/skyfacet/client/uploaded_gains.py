@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +13,7 @@ from pydantic import ValidationError
 from skyfacet.api.schemas import NewGains, ObservationInfo
 from skyfacet.api.schemas.images import LARGEST_TILE
 from skyfacet.client.api import Api, new_id
+from skyfacet.client.dead_antennas import find_noisy
 from skyfacet.client.parallel import in_threads
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, SkyfacetError, UnavailableError
@@ -24,11 +26,17 @@ _SMALLEST_TILE = 32
 
 @contextmanager
 def uploaded_gains(
-    api: Api, text: str | Path, found: Sequence[ObservationInfo], selection: Selection, keep: bool
+    api: Api,
+    text: str | Path,
+    found: Sequence[ObservationInfo],
+    selection: Selection,
+    keep: bool,
+    divides: bool,
 ) -> Iterator[str]:
     """Upload an H5parm's gains and yield their id.
 
-    They are deleted again if the run is refused, or if it is not to `keep` them.
+    They are deleted again if the run is refused, or if it is not to `keep` them. If it `divides`
+    data by them, those are first searched for dead antennas.
     """
     if any(each.state != "sealed" for each in found):
         raise BadInputError(
@@ -48,7 +56,9 @@ def uploaded_gains(
 
     try:
         tiles = list(in_threads(send, _tiles(h5parm.values(), side**2), _TILES_AT_ONCE))
-        api.commit_gains(id, NewGains(axes=h5parm.axes, tile=side, tiles=tiles))
+        noisy = find_noisy(api, found, h5parm.axes, h5parm.weak) if divides else ()
+        axes = replace(h5parm.axes, noisy=noisy)
+        api.commit_gains(id, NewGains(axes=axes, tile=side, tiles=tiles))
         yield id
     except UnavailableError:
         raise  # the run may have been queued

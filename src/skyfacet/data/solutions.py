@@ -40,6 +40,7 @@ class SolutionAxes:
     lacking: int = 0  # antennas that the file did not have, of which a run warns
     small: tuple[tuple[int, ...], ...] = ()  # by direction, those with small amplitudes, likewise
     dead: tuple[tuple[int, ...], ...] = ()  # those of them that an image takes as flagged
+    noisy: tuple[int, ...] = ()  # antennas whose data are amplified noise where all gains are weak
 
     def __post_init__(self) -> None:
         if not 1 <= len(self.directions) <= MAX_DIRECTIONS:
@@ -61,7 +62,7 @@ class SolutionAxes:
                 "Two directions of the gains have the same place, as DP3 gives those that it "
                 "solved on model columns: give each its own, or name one direction."
             )
-        if not set(chain(*self.small, *self.dead)) <= set(range(len(self.antennas))):
+        if not set(chain(*self.small, *self.dead, self.noisy)) <= set(range(len(self.antennas))):
             raise BadInputError("List the gains' small and dead antennas by their places.")
         for edges in self.time_edges, self.band_edges:
             if not all(a < b for a, b in pairwise((-math.inf, *edges, math.inf))):

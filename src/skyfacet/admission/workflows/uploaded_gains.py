@@ -105,16 +105,17 @@ def _of_small_gains(axes: SolutionAxes, divisors: list[int]) -> Iterator[RunWarn
         names = ", ".join(axes.antennas[each] for each in sorted(antennas)[:_MOST_NAMED])
         return names + f" and {len(antennas) - _MOST_NAMED} more" * (len(antennas) > _MOST_NAMED)
 
-    if dead:
-        yield RunWarning(
-            "antennas_dead",
-            f"The image leaves out {named(dead)} wherever their gains are under a hundredth of "
-            "the usual amplitude in any of its directions.",
-        )
-    if small - dead:
+    noisy = small.intersection(axes.noisy)
+    reasons = (
+        (dead, "under a hundredth of the usual amplitude in any of its directions"),
+        (noisy, "small, since their data are then only amplified noise"),
+    )
+    if said := [f"{named(own)} wherever their gains are {why}" for own, why in reasons if own]:
+        yield RunWarning("antennas_dead", f"The image leaves out {', and '.join(said)}.")
+    if kept := small - dead - noisy:
         yield RunWarning(
             "antennas_weak",
-            f"The image keeps {named(small - dead)}, with gains under a tenth of the usual "
+            f"The image keeps {named(kept)}, with gains under a tenth of the usual "
             "amplitude. If they are dead, flag them, since their noise is amplified.",
         )
 

@@ -17,7 +17,7 @@ from skyfacet.formats.h5parm.choosing import Choice
 from skyfacet.formats.h5parm.layout import Floats, nearest_in, refusal
 from skyfacet.formats.h5parm.reading import H5parm, opened, read_values
 from skyfacet.science.calibration import common_antennas
-from skyfacet.science.calibration.gains.dead import SMALL, SURELY_DEAD, are_below
+from skyfacet.science.calibration.gains.dead import SMALL, SURELY_DEAD, WeakGains, are_below
 
 _PARTS = "amplitude", "phase", "tec", "clock"
 _MARGIN = 1e-2  # seconds or hertz, beyond the first sample and the last
@@ -81,6 +81,7 @@ class SampledH5parm(H5parm):
             label=self.label[:1024],
             lacking=int(np.any([each.antennas < 0 for each in self._terms], axis=0).sum()),
         )
+        self.weak = WeakGains(self.axes.shape[:3])  # of the directions that `values` has yielded
 
     def values(self) -> Iterator[Floats]:
         """Yield those of each direction, as `axes` describes them. Then `axes` lists small ones."""
@@ -95,6 +96,7 @@ class SampledH5parm(H5parm):
                 for share, found in below.items():
                     small = are_below(share, values[..., 0], axis=2).any(axis=(0, 1, 3))
                     found.append(tuple(np.flatnonzero(small).tolist()))
+                self.weak.add(values[..., 0])
                 yield values
         self.axes = replace(self.axes, small=tuple(below[SMALL]), dead=tuple(below[SURELY_DEAD]))
         self.check_unchanged()

@@ -21,7 +21,7 @@ from skyfacet.data.solutions import RADIANS_PER_TEC, SolutionAxes
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Flag, SolutionIntervals, Span
 from skyfacet.science.calibration.gains.chain import Floats
-from skyfacet.science.calibration.gains.dead import SURELY_DEAD, are_below
+from skyfacet.science.calibration.gains.dead import SURELY_DEAD, WeakGains, are_below
 from skyfacet.science.calibration.gains.gain_table import SOLUTION, GainTable
 
 CACHE_BYTES = 128 * 2**20
@@ -86,10 +86,7 @@ class RegionalGains:
     def factors(self, region: int, sampling: Sampling) -> NDArray[np.complex128]:
         """Return F as [row, channel], or as [row, 1] if that is the same. It is 1 if flagged."""
         assert sampling.times is not None and sampling.antennas is not None
-        times, bands = (
-            edges.searchsorted(own, "right").clip(1, len(edges) - 1) - 1
-            for edges, own in zip(self._edges, (sampling.times, sampling.frequencies), strict=True)
-        )
+        times, bands = map(places_between, self._edges, (sampling.times, sampling.frequencies))
         bands, of_channels = np.unique(bands, return_inverse=True)
         channels = of_channels if len(bands) > 1 else slice(None)
         p, q = (self._table(region)[times[:, None], bands, e[:, None]] for e in sampling.antennas.T)
@@ -114,6 +111,8 @@ class RegionalGains:
         """Return a as [time, band, antenna], and 0 where it is flagged."""
         axes = self._axes
         squares, good = np.zeros(axes.shape[:3]), np.ones(axes.shape[:3], bool)
+        noisy = list(axes.noisy)
+        weak = WeakGains(axes.shape[:3]) if noisy else None
         for direction in range(len(axes.directions)):
             values = self._values(direction)
             sizes = np.abs(values[..., 0]).clip(max=_LARGEST)
@@ -123,6 +122,10 @@ class RegionalGains:
                 good &= ~are_below(SURELY_DEAD, sizes, axis=2).any(axis=-1)
             if axes.feeds == 2:
                 good &= self._have_like_feeds(values)
+            if weak:
+                weak.add(sizes, direction in divisors)
+        if weak:
+            good[..., noisy] &= ~weak.dead_if_noisy()[..., noisy]
         return (good * np.sqrt(squares / len(axes.directions))).astype(np.float32)
 
     def _have_like_feeds(self, values: Floats) -> NDArray[np.bool_]:
@@ -144,6 +147,11 @@ class RegionalGains:
         row["gain"] = np.where(sizes > 0, sizes, 1)
         row["flag"] = np.where(sizes > 0, Flag.GOOD, Flag.NO_DATA)
         return row
+
+
+def places_between(edges: Floats, values: Floats) -> NDArray[np.intp]:
+    """Return the time or the band of the solutions for each value, given the edges of those."""
+    return edges.searchsorted(values, "right").clip(1, len(edges) - 1) - 1
 
 
 def _are_unflagged(amplitudes: Floats) -> NDArray[np.bool_]:
