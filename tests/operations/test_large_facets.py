@@ -1,16 +1,21 @@
 """What only large facets do: round the residuals that steer, and leave the PSF's middle apart."""
 
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
 
 from skyfacet.operations import Copy, Invert, MinorCycle, Psf, Residual
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.deconvolution.joined import BandModel
 from skyfacet.science.deconvolution.minor_cycles import robust_deviation
 from skyfacet.state.images import pixel_checksum, read_region
 from skyfacet.state.records import SimulationSpec
 from skyfacet.store import delete_many
+from skyfacet.workers.facet import WorkerFacet
+from skyfacet.workers.tile_cache import TileCache
+from tests.support import inline
 from tests.support.inline import WHOLE, InlineCluster
 
 OPTIONS = {"antennas": 40, "dumps": 4, "channels": 16, "size": 2304, "noise": 1, "w_depth": 1}
@@ -59,3 +64,20 @@ def test_a_round_is_the_same_if_its_psf_is_a_copy_or_has_lost_its_middle(cluster
     ours, theirs = (list(filter(None, e.image(cluster.store).tiles)) for e in (model, other))
     assert list(map(pixel_checksum, ours)) == list(map(pixel_checksum, theirs))
     assert sum(each.size for each in ours) < 100_000
+
+
+def test_a_psf_is_prepared_once_for_all_its_rounds_and_never_for_another(
+    cluster, edges, monkeypatch
+):
+    cache, made, prepare = TileCache(2**30), [], BandModel.prepare
+    monkeypatch.setattr(BandModel, "prepare", lambda *given: made.append(1) or prepare(*given))
+    psf, dirty = (cluster.run(kind(band_edges=edges)) for kind in (Psf, Invert))
+    round = MinorCycle(cleaning=Cleaning(niter=200), residual=dirty, psf=psf, band_edges=edges)
+    rounds = round, round, replace(round, cleaning=Cleaning(niter=200, negative=False))
+    models = [cluster.pixels(cluster.run(each)) for each in rounds[1:]]
+
+    made.clear()
+    monkeypatch.setattr(inline, "WorkerFacet", partial(WorkerFacet, cache=cache))
+    for each, model in zip(rounds, [models[0], *models], strict=True):
+        assert (cluster.pixels(cluster.run(each)) == model).all()
+    assert len(made) == 2

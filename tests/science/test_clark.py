@@ -8,7 +8,8 @@ import scipy
 
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits, choose_band_edges
-from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
+from skyfacet.science.deconvolution.filters import mix
+from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import CleaningBox
 from skyfacet.science.deconvolution.spectral_index import spectral_indices
 

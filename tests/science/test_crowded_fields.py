@@ -6,7 +6,8 @@ import scipy
 
 from skyfacet.science.deconvolution import Cleaning, _native, choose_minor_cycle_limits
 from skyfacet.science.deconvolution.blends import local_peaks
-from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
+from skyfacet.science.deconvolution.filters import mix
+from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import CleaningBox, convolve_with_psf
 from tests.science.test_clark import SPECTRA
 

@@ -5,8 +5,10 @@ import pytest
 import scipy
 
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
-from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
-from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
+from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits, diffuse
+from skyfacet.science.deconvolution.filters import mix
+from skyfacet.science.deconvolution.fourier import spectrum_of
+from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import CleaningBox
 
 SIDE, BEAM = 256, 2.8
@@ -84,3 +86,38 @@ def test_the_fit_stays_within_the_mask() -> None:
     sky, mask = patch(), np.hypot(Y, X) < 25
     model = cleaned(sky, 0 * sky, 3, mask)
     assert model[mask].sum() > 0.5 * sky[0, mask].sum() and not model[~mask].any()
+
+
+def test_direct_sums_show_each_source_what_transforms_of_the_box_would(monkeypatch) -> None:
+    residual = np.random.default_rng(3).standard_normal((2, SIDE, SIDE), np.float32)
+    prepared = SPECTRA.prepare(PSF, SIDE, BEAM, multiscale=True)
+    corners = [(40, 40), (44, 37), (37, 45), (2, 80)]
+    outlines = [np.indices((3, 4)).reshape(2, -1) + np.c_[[y, x]] for y, x in corners]
+
+    def seen(batches: list[list[np.ndarray]]) -> np.ndarray:
+        def solved(outline, wanted, sigmas):
+            given.append([*wanted, sigmas / np.linalg.norm(sigmas)])
+            return np.random.default_rng(len(given)).random(wanted.shape)
+
+        given, spectrum = [], spectrum_of(residual, (prepared.size,) * 2)
+        fit = diffuse._Fit(spectrum, np.float32(patch(1)), prepared, None, 1.0)
+        monkeypatch.setattr(fit, "_solved", solved)
+        assert not any(map(fit.solve_some, batches))
+        return np.array(given)
+
+    monkeypatch.setattr(diffuse, "_STALE", np.inf)
+    assert seen([outlines]) == pytest.approx(seen([[each] for each in outlines]), abs=1e-5)
+
+
+def test_many_small_sources_share_the_transforms_of_their_box(monkeypatch) -> None:
+    sky, batches, solve_some = np.zeros((2, SIDE, SIDE)), [], diffuse._Fit.solve_some
+    sky[0, 30:230:40, 30:230:40] = 400
+    sky = scipy.ndimage.gaussian_filter(sky, 4, axes=(1, 2))
+
+    def counted(fit, outlines):
+        batches.append(len(outlines) - len(left := solve_some(fit, outlines)))
+        return left
+
+    monkeypatch.setattr(diffuse._Fit, "solve_some", counted)
+    assert cleaned(sky, 0 * sky, 3).sum() == pytest.approx(sky.sum(), rel=0.1)
+    assert sum(batches) > max(25, 2 * len(batches))

@@ -6,7 +6,7 @@ import scipy
 
 from skyfacet import reference
 from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits, _native
-from skyfacet.science.deconvolution.filters import highest_near, median_near
+from skyfacet.science.deconvolution.filters import gaussian_smoothed, highest_near, median_near, mix
 from skyfacet.science.deconvolution.fourier import pixels_of, spectrum_of
 from skyfacet.science.deconvolution.hogbom import hogbom
 
@@ -38,11 +38,56 @@ def test_the_transforms_are_those_of_the_transposed_image(shape, grid):
     assert np.abs(found - 3 * whole[:, : shape[0], : shape[1]]).max() < 1e-6 * 3 * whole.max()
 
 
-def test_components_pass_through_each_sub_bands_psf():
-    components, psfs = (noise(3, 30, 21, 2) @ [1, 1j]).astype("c8"), noise(5, 30, 21)
-    to_bands, from_bands = noise(5, 3), noise(2, 5)
-    true = np.einsum("tb,bxy,bp,pxy->txy", from_bands, psfs, to_bands, components)
-    assert reference.error(_native.apply_psfs(components, psfs, to_bands, from_bands), true) < 1e-6
+@pytest.mark.parametrize(("planes", "terms"), [(3, 2), (1, 1), (3, 3), (8, 8)])
+@pytest.mark.parametrize("finer", [0, 7])
+def test_components_are_subtracted_through_each_sub_bands_psf(planes, terms, finer):
+    components, psfs = (noise(planes, 30, 21, 2) @ [1, 1j]).astype("c8"), noise(5, 30, 21)
+    to_bands, from_bands = noise(5, planes), noise(terms, 5)
+    dirty = np.einsum("tb,bxy,bp,pxy->txy", from_bands, psfs, to_bands, components)
+    residual = (noise(terms, 30 + 2 * finer, 21 + finer, 2) @ [1j, 1]).astype("c8")
+    held, true = (slice(None), np.r_[:15, -15:0], slice(21)), residual.astype(complex)
+    before = true[held]
+    true[held] -= dirty
+    sums = _native.subtract_dirty(residual, components, psfs, to_bands, from_bands, 0.5)
+    assert reference.error(residual, true) < 1e-6
+    if planes == terms:
+        weighted = 0.25 * components * np.r_[1, [2] * 20]
+        for found, image in zip(sums, (before, dirty), strict=True):
+            assert (
+                abs(found - np.vdot(weighted, image).real) < 1e-6 * np.abs(weighted * image).sum()
+            )
+
+
+def test_listed_components_are_convolved_round_the_grid():
+    kernels, places, fluxes = noise(2, 3, 12, 12), np.array([[0, 11, 5], [7, 0, 11]]), noise(3, 3)
+    model = np.zeros((3, 12, 12))
+    model[:, *places] = fluxes
+    true = scipy.fft.ifft2((scipy.fft.fft2(kernels) * scipy.fft.fft2(model)).sum(axis=1)).real
+    found = _native.convolve_listed(kernels, places, fluxes, np.indices((12, 12)).reshape(2, -1))
+    assert reference.error(found.reshape(true.shape), true) < 1e-6
+
+
+def test_gaussians_within_an_outline_solve_their_equations():
+    outline, grid = noise(5, 7) > -0.5, (10, 14)
+    y, x = (np.minimum(np.arange(side), side - np.arange(side)) for side in grid)
+    kernels = np.multiply.outer([[2, 0.5], [0.5, 1]], np.exp(-np.add.outer(y**2, 2 * x**2) / 3))
+    lags = [np.subtract.outer(each, each) for each in outline.nonzero()]
+    values = noise(2, outline.sum()).astype(float)
+    ridge = 0.1 + values**2
+    matrix = kernels[:, :, *lags].transpose(0, 2, 1, 3).reshape(values.size, -1)
+    true = np.linalg.solve(matrix + np.diag(ridge.ravel()), values.ravel())
+    _native.solve_gaussians(spectrum_of(kernels, grid).real, outline, ridge, 100, 1e-7, values)
+    assert reference.error(values.ravel(), true) < 1e-5
+
+
+@pytest.mark.parametrize("width", [1, 64, 150])
+def test_planes_are_mixed_in_double_precision(width):
+    planes, factors = noise(3, 9, width + 2)[..., 2:], noise(2, 4, 3).astype(float) / 3
+    planes[:, 4], planes[0, 5], planes[:, 6, :70] = 0, 0, 0
+    for given in planes, planes[..., ::-1]:
+        true = np.tensordot(factors, given.astype(float), 1)
+        assert mix(factors, given) == pytest.approx(true, rel=1e-7)
+    assert mix(factors[0, 0], planes).shape == (9, width)
 
 
 @pytest.mark.parametrize("negative", [False, True])
@@ -71,6 +116,12 @@ def test_the_filters_are_scipys(reach):
     for each in pixels, pixels > 2:
         assert (highest_near(each, reach) == scipy.ndimage.maximum_filter(each, side)).all()
     assert (median_near(pixels, reach) == scipy.ndimage.median_filter(pixels, side)).all()
+    wide, sigma = noise(9, 150), 0.1 + 0.7 * reach
+    assert (
+        median_near(wide, min(reach, 5)) == scipy.ndimage.median_filter(wide, min(side, 11))
+    ).all()
+    true = scipy.ndimage.gaussian_filter(pixels.astype(float), sigma)
+    assert reference.error(gaussian_smoothed(pixels, sigma), true) < 1e-6
 
 
 @pytest.mark.parametrize("negative", [False, True])

@@ -18,7 +18,7 @@ from skyfacet.science.deconvolution import (
 )
 from skyfacet.science.deconvolution.beam import fit_beam
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
-from skyfacet.science.deconvolution.restoring import find_sources, restore
+from skyfacet.science.deconvolution.restoring import find_sources, restore, restore_core
 
 SIDE, MIDDLE, NOISE = 64, 32, 1e-4
 V, U = np.meshgrid(*[np.fft.fftfreq(SIDE)] * 2, indexing="ij")
@@ -151,3 +151,14 @@ def test_a_refit_that_raises_the_residual_earns_its_box_no_more_iterations(monke
 def test_iterations_that_are_already_overspent_give_no_negative_orders():
     surveys = [ResidualStatistics(NOISE, 1, 1, 1)] * 2
     assert choose_minor_cycle_limits(Cleaning(niter=10), surveys, 0, -2, math.inf).iterations == 0
+
+
+@pytest.mark.parametrize("width", [2.3, 30])
+def test_a_core_is_restored_alike_without_most_of_its_margin(width):
+    point, beam = cleaned(30.45, 31.55).model[23:38, 24:39], replace(BEAM, major=width, minor=width)
+    model = np.zeros((400, 400), np.float32)
+    for place in range(3, 380, 11):  # at every distance from the core's edges
+        model[place : place + 15, 5 * place % 380 :][:, :15] += point
+    box = CleaningBox.around((slice(130, 270),) * 2, 400)
+    scene = BoxImages(box, np.resize(thermal_noise(), model.shape), model, None, width)
+    assert np.abs(restore_core(scene, beam, 1) - restore(scene, beam, 1)[box.inner]).max() < 1e-6

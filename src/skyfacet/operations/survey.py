@@ -19,7 +19,8 @@ from skyfacet.science.calibration.gains.directions import SubtractedTransient, T
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.sources.patches import cosines_of
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
-from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
+from skyfacet.science.deconvolution.filters import mix
+from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     CleaningBox,
@@ -29,7 +30,7 @@ from skyfacet.science.deconvolution.minor_cycles import (
     drop_last_digits,
     relative_slices,
 )
-from skyfacet.science.deconvolution.restoring import add_far_wings, add_point, restore
+from skyfacet.science.deconvolution.restoring import add_far_wings, add_point, restore, restore_core
 from skyfacet.science.transients.strips import strip_pixels
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.images import read_region
@@ -287,7 +288,7 @@ class ResidualOperation(PerFacet):
         def measure(scene: BoxImages) -> ResidualStatistics:
             found, core = at_once(
                 lambda: scene.survey(self.cleaning.negative),
-                lambda: own.restored(scene)[scene.box.inner],
+                lambda: restore_core(scene, materials.beam, facet.job.layout.image.pixel),
             )
             return replace(
                 found,

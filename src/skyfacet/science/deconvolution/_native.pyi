@@ -48,20 +48,73 @@ def clean_listed(
     and `places` is [(y, x), pixel].
     """
 
-def apply_psfs(
+def subtract_dirty(
+    residual: NDArray[np.complex64],
     components: NDArray[np.complex64],
     psfs: NDArray[np.float32],
     to_bands: Floats,
     from_bands: Floats,
-) -> NDArray[np.complex64]:
-    """Return from_bands @ (psfs * (to_bands @ components)), in each cell of some transforms.
+    scale: float,
+) -> tuple[float, float]:
+    """Subtract from_bands @ (psfs * (to_bands @ components)) in each cell of some transforms.
 
     Args:
+        residual: [term, x, y], on the grid of the others or on a finer one.
         components: [plane, x, y].
         psfs: [band, x, y].
         to_bands: [band, plane].
         from_bands: [term, band].
+        scale: A factor on every image in the sums, which keeps those within single precision.
+
+    Returns:
+        If the planes are the terms, the sums of the components' products with the residual as it
+        was, and with what has been subtracted, up to a common factor.
     """
+
+def solve_gaussians(
+    responses: NDArray[np.floating],
+    outline: NDArray[np.bool_],
+    ridge: Floats,
+    iterations: int,
+    tolerance: float,
+    values: Floats,
+) -> None:
+    """Replace `values` by the z that solves (R + ridge) z = values, by conjugate gradients.
+
+    Args:
+        responses: [term, term, x, y], the real transforms of the kernels of the convolution R.
+        outline: [y, x], the places of the unknowns.
+        ridge: [term, place].
+        iterations: The most to take.
+        tolerance: The share of the values' norm that may be left.
+        values: [term, place].
+    """
+
+def convolve_listed(
+    kernels: NDArray[np.float32],
+    places: NDArray[np.intp],
+    fluxes: NDArray[np.floating],
+    targets: NDArray[np.intp],
+) -> Floats:
+    """Return the periodic convolution of some components at a few places, as [plane, target].
+
+    Args:
+        kernels: [plane, term, y, x], square and about [0, 0].
+        places: [(y, x), component].
+        fluxes: [term, component].
+        targets: [(y, x), target].
+    """
+
+def smooth(pixels: NDArray[np.float32], weights: Floats, out: NDArray[np.float32]) -> None:
+    """Convolve a mirrored image along each axis, given the weights at offsets of 0 and up."""
+
+def find_medians(pixels: NDArray[np.float32], reach: int, out: NDArray[np.float32]) -> None:
+    """Do the work of `filters.median_near`."""
+
+def mix_planes(
+    factors: Floats, planes: list[NDArray[np.float32]], out: NDArray[np.float32]
+) -> None:
+    """Put factors @ planes in `out`, which holds zeros. `factors` is [result, plane]."""
 
 def to_spectrum(pixels: NDArray[np.floating], spectrum: NDArray[np.complex64]) -> None:
     """Fill a spectrum, as `fourier` lays it out, with that of a [y, x] image padded by zeros."""

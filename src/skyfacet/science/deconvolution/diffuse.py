@@ -19,11 +19,15 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER
+from skyfacet.science.deconvolution import _native
 from skyfacet.science.deconvolution.clark import JoinedPsf, Mask
-from skyfacet.science.deconvolution.filters import median_near
-from skyfacet.science.deconvolution.fourier import Spectrum, fast_size, pixels_of, spectrum_of
+from skyfacet.science.deconvolution.filters import gaussian_smoothed, median_near, mix
+from skyfacet.science.deconvolution.fourier import Spectrum, fast_size, spectrum_of
 from skyfacet.science.deconvolution.minor_cycles import Pixels, dilate, robust_deviation
 from skyfacet.system.threads import at_once, side_by_side
+
+Doubles = NDArray[np.float64]
+Places = NDArray[np.intp]  # [(y, x), place] on the fit's grid, row by row
 
 _WIDTH = math.sqrt(2 * HALF_POWER)  # of a Gaussian at half maximum, in standard deviations
 _COMPACT = 5.0  # sigmas above its background, from which a peak is a source of its own
@@ -35,7 +39,10 @@ _CURVATURE_RIDGE = 30  # times that, for the terms of a spectrum beyond its slop
 _FAINT = 14.0  # times the misfit: emission so bright is drawn towards 0 as strongly as that
 _FAINTEST = 0.5  # likewise
 _WORSE = 1.5  # times the misfit that cleaning left, which shows that the sky outside is not empty
-_SWEEPS, _ITERATIONS = 2, 100  # a source's outline grows with what the first sweep gives it
+_SWEEPS = 2  # a source's outline grows with what the first sweep gives it
+_STALE = 0.02  # of the misfit's square: once sources with so much are fitted, it is measured again
+_PAIRS = 8  # twice the direct sums, for each point of the grid, that take as long as its transforms
+_ITERATIONS, _TOLERANCE = 100, 1e-5  # of conjugate gradients
 
 
 def refit_diffuse_sources(
@@ -61,7 +68,8 @@ def refit_diffuse_sources(
         check: Is called often, and may raise.
     """
     grid = psf.size, psf.size
-    left = spectrum_of(residual, grid) - psf.convolve(spectrum_of(found, grid), psf.basis)
+    left = spectrum_of(residual, grid)
+    psf.subtract_dirty(left, spectrum_of(found, grid), psf.basis)
     fit = _Fit(left, model + found, psf, mask, noise)
     allowed = _WORSE * fit.misfit
     for _ in range(_SWEEPS):
@@ -70,9 +78,9 @@ def refit_diffuse_sources(
         if not sources:
             break
         fit.empty_sky_outside(emission)
-        for source in sources:
+        while sources:
             check()
-            fit.solve_within(source)
+            sources = fit.solve_some(sources)
     change = psf.scales[1].draw(fit.fluxes * (fit.misfit <= allowed), residual.shape[1:])
     return change if mask is None else change * mask
 
@@ -93,19 +101,22 @@ class _Fit:
         self._area = math.pi / HALF_POWER * psf.beam**2  # pixels
         self._psfs, self._residual = scale.crop(psf.spectra), scale.crop(residual)
         self.fluxes = np.zeros((len(model), points[0].size, points[1].size), np.float32)
-        self._allowed = True if mask is None else ~dilate(~mask)[points]
+        self._allowed = (
+            np.ones_like(self.fluxes[0], bool) if mask is None else ~dilate(~mask)[points]
+        )
 
-        smoothing = (partial(scipy.ndimage.gaussian_filter, e, psf.beam / _WIDTH) for e in model)
+        smoothing = (partial(gaussian_smoothed, e, psf.beam / _WIDTH) for e in model)
         *planes, left = at_once(*smoothing, lambda: psf.scales[0].heights(residual[:1], shape)[0])
         restored = left + self._area * planes[0]
         background = median_near(restored[points], _BACKGROUND // 2)
         y, x = (np.rint(np.arange(side) / self._step).astype(np.intp) for side in shape)
         background = background.take(y, 0, mode="clip").take(x, 1, mode="clip")
         compact = dilate(np.abs(restored - background) > _COMPACT * noise)
-        self._image, *faint = at_once(
+        image, *faint = at_once(
             lambda: self._on_grid(np.where(compact, background, restored)),
             *(lambda own=own: self._pixels(self._on_grid(own * ~compact)) for own in planes),
         )
+        self._sky = image - self._residual[0]  # what the model adds to it
         self._faint = self._step**2 * np.array(faint)  # Jy
 
     @property
@@ -113,7 +124,7 @@ class _Fit:
         """The rms of the smoothed residual in the box, in Jy/beam."""
         return float(self._pixels(self._residual[0] * self._scale.taper).std())
 
-    def outlines(self) -> tuple[Mask, list[Mask]]:
+    def outlines(self) -> tuple[Mask, list[Places]]:
         """Return where there is extended emission, and the outline of each source to be fitted.
 
         The PSF must be known between any two points of a source, and the box must hold all of it.
@@ -126,9 +137,9 @@ class _Fit:
 
         masks = np.array(side_by_side(seen, [e.width for e in self._psf.scales[1 : 1 + _SCALES]]))
         emission, diffuse = (np.logical_or.reduce(each) for each in (masks, masks[1:]))
-        return emission, [each for each in self._islands(emission) if (each & diffuse).any()]
+        return emission, [each for each in self._islands(emission) if diffuse[*each].any()]
 
-    def _islands(self, emission: Mask) -> Iterator[Mask]:
+    def _islands(self, emission: Mask) -> Iterator[Places]:
         labels, _ = scipy.ndimage.label(emission)
         widest = (self._psf.reach - 2 * self._scale.width) / self._step
         for label, region in enumerate(scipy.ndimage.find_objects(labels), 1):
@@ -136,44 +147,61 @@ class _Fit:
             if all(
                 0 < side.start < side.stop < min(end, side.start + widest) for side, end in sides
             ):
-                yield (labels == label) & self._allowed
+                places = np.array(np.nonzero((labels[region] == label) & self._allowed[region]))
+                yield places + [[side.start] for side in region]
 
     def empty_sky_outside(self, emission: Mask) -> None:
         """Cancel the smooth part of all that the model has beside emission and compact sources."""
         self._add(-(self._faint + self.fluxes) * ~emission * self._allowed)
 
-    def solve_within(self, outline: Mask) -> None:
-        """Add the Gaussians within an outline that leave the least misfit to the data.
+    def solve_some(self, outlines: list[Places]) -> list[Places]:
+        """Fit the first few sources in turn, and return the outlines of the others.
+
+        Each sees what those before it have changed. Among a few small sources that is summed
+        directly, since transforming the whole box for each would take a hundred times as long.
+        """
+        width = 2 * self._scale.width
+        wanted, smooth = at_once(
+            lambda: self._pixels(self._residual * self._scale.taper), lambda: self._smoothed(width)
+        )
+        misfit, fluxes = float(wanted[0].std()), np.zeros_like(self.fluxes)
+        solved, squares, count = np.empty((2, 0), np.intp), 0.0, 0
+        for outline in outlines:
+            pairs = solved.shape[1] * (solved.shape[1] + 2 * outline.shape[1])
+            if squares > _STALE * wanted[0].size * misfit**2 or pairs > _PAIRS * smooth.size:
+                break
+            own, height = wanted[:, *outline].astype(float), smooth[*outline].astype(float)
+            if count:
+                before = solved, fluxes[:, *solved], outline
+                own -= _native.convolve_listed(self._responses, *before)
+                height += _native.convolve_listed(self._smooth_responses, *before)[0]
+            squares, count = squares + own[0] @ own[0], count + 1
+            fluxes[:, *outline] = self._solved(outline, own, height / (misfit or math.inf))
+            solved = np.hstack([solved, outline])
+        self._add(fluxes)
+        return outlines[count:]
+
+    def _solved(self, outline: Places, wanted: Doubles, sigmas: Doubles) -> Doubles:
+        """Return the Gaussians within an outline that leave the least misfit, as [term, place].
 
         The fainter a place is, the more it is drawn towards 0. Otherwise what the data hardly see
         would wander, and widen the outline, and so wander further in the next round.
+
+        Args:
+            outline: The source.
+            wanted: [term, place], the smoothed residual there.
+            sigmas: [place], how bright it is, over the misfit.
         """
-        y, x = np.nonzero(outline)
-        wanted, smooth, misfit = at_once(
-            lambda: self._scale.image(self._residual * self._scale.taper)[:, y, x].astype(float),
-            lambda: self._smoothed(2 * self._scale.width)[y, x],
-            lambda: self.misfit,
-        )
-        sigmas = smooth / (misfit or math.inf)
         pull = self._ridge[0] * (_FAINT / np.maximum(sigmas, _FAINTEST)) ** 2
-        wanted -= pull * (self._faint + self.fluxes)[:, y, x]
-        ridge = self._ridge + pull
-        inside = slice(None), y - y.min(), x - x.min()
-        height, width = (fast_size(2 * int(np.ptp(each)) + 1) for each in (y, x))
+        values = wanted - pull * (self._faint[:, *outline] + self.fluxes[:, *outline])
+        inside = np.zeros(np.ptp(outline, axis=1) + 1, bool)
+        inside[*(outline - outline.min(axis=1, keepdims=True))] = True
+        height, width = (fast_size(2 * side - 1) for side in inside.shape)
         lags = (np.rint(scipy.fft.fftfreq(e, 1 / e)).astype(int) for e in (height, width))
         responses = spectrum_of(self._responses[..., *np.ix_(*lags)], (height, width)).real
-        pixels = np.zeros((len(wanted), np.ptp(y) + 1, np.ptp(x) + 1), np.float32)
-
-        def times(fluxes: NDArray[np.float64]) -> NDArray[np.float64]:
-            pixels[inside] = fluxes = fluxes.reshape(wanted.shape)
-            dirty = (responses * spectrum_of(pixels, (height, width))).sum(axis=1)
-            return (pixels_of(dirty, pixels.shape[1:])[inside] + ridge * fluxes).ravel()
-
-        operator = scipy.sparse.linalg.LinearOperator((wanted.size,) * 2, times, dtype=float)
-        solution, _ = scipy.sparse.linalg.cg(operator, wanted.ravel(), maxiter=_ITERATIONS)
-        fluxes = np.zeros_like(self.fluxes)
-        fluxes[:, y, x] = solution.reshape(wanted.shape)
-        self._add(fluxes)
+        values, ridge = np.ascontiguousarray(values), self._ridge + pull
+        _native.solve_gaussians(responses, inside, ridge, _ITERATIONS, _TOLERANCE, values)
+        return values
 
     @cached_property
     def _responses(self) -> Pixels:
@@ -182,8 +210,16 @@ class _Fit:
         Unlike minor cycles' own, its transform has no floor, which would hide the missing flux.
         """
         psf = self._psf
-        factors = np.einsum("b,bk,bl->klb", psf.shares, psf.basis, psf.basis).astype(np.float32)
-        return self._scale.image(np.tensordot(factors, self._psfs, 1) * self._scale.taper**2)
+        factors = np.einsum("b,bk,bl->klb", psf.shares, psf.basis, psf.basis)
+        return self._scale.image(mix(factors, self._psfs) * self._scale.taper**2)
+
+    @cached_property
+    def _smooth_responses(self) -> Pixels:
+        """What a Gaussian adds to the image by which brightness is judged, as [1, term, y, x]."""
+        psf, scale = self._psf, self._scale
+        added = -mix(psf.basis.T * psf.shares * psf.basis[:, 0], self._psfs)
+        added[0] += self._area
+        return scale.image(added[None] * (scale.taper * scale.taper_of(2 * scale.width)))
 
     @cached_property
     def _ridge(self) -> NDArray[np.float64]:
@@ -195,15 +231,15 @@ class _Fit:
 
     def _add(self, fluxes: Pixels) -> None:
         scale = self._scale
-        spectrum = spectrum_of(fluxes, (scale.size, scale.size)) * scale.taper
-        dirty = self._psf.convolve(spectrum, self._psf.basis, self._psfs)
-        self._residual = self._residual - dirty
-        self._image += self._area * spectrum[0] - dirty[0]
+        spectrum = spectrum_of(fluxes, (scale.size, scale.size))
+        spectrum *= scale.taper
+        self._psf.subtract_dirty(self._residual, spectrum, self._psf.basis, self._psfs)
+        self._sky += self._area * spectrum[0]
         self.fluxes += fluxes
 
     def _smoothed(self, width: float) -> Pixels:
         """Return the restored image less its compact sources, smoothed to `width` pixels."""
-        return self._pixels(self._image * self._scale.taper ** ((width / self._scale.width) ** 2))
+        return self._pixels((self._sky + self._residual[0]) * self._scale.taper_of(width))
 
     def _on_grid(self, pixels: Pixels) -> Spectrum:
         """Return the part of an image's transform that the grid holds."""

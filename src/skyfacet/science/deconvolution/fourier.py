@@ -14,6 +14,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.science.deconvolution import _native
+from skyfacet.science.deconvolution.filters import in_rows
 from skyfacet.system.threads import side_by_side
 
 Spectrum = NDArray[np.complex64]
@@ -28,8 +29,7 @@ def fast_size(least: float) -> int:
 
 def spectrum_of(pixels: NDArray[np.floating], grid: tuple[int, int]) -> Spectrum:
     """Transform [..., y, x] images, which zeros pad to a `grid` of even height and any width."""
-    if pixels.dtype != np.float32 or pixels.strides[-1] != pixels.itemsize:
-        pixels = np.ascontiguousarray(pixels, np.float32)
+    pixels = in_rows(pixels)
     spectrum = np.empty((*pixels.shape[:-2], grid[1], grid[0] // 2 + 1), np.complex64)
     _each_plane(lambda plane: _native.to_spectrum(pixels[plane], spectrum[plane]), spectrum)
     return spectrum

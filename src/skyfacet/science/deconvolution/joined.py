@@ -16,6 +16,7 @@ from skyfacet.data.spectra import ImagedBand, TaylorTerms, suitable_reference, w
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
 from skyfacet.science.deconvolution.clark import BoxMasks, ClarkCleaner, JoinedPsf
 from skyfacet.science.deconvolution.diffuse import refit_diffuse_sources
+from skyfacet.science.deconvolution.filters import mix
 from skyfacet.science.deconvolution.foreshortening import Foreshortening
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels, dilate
 from skyfacet.science.deconvolution.subpixel import SubBands
@@ -104,17 +105,6 @@ class BandModel:
         return JoinedPsf(psf[1:], self.shares, self.basis, box, beam, multiscale)
 
 
-def mix(factors: NDArray[np.float64], planes: Pixels) -> Pixels:
-    """Combine the planes of a model, [plane, y, x], by `factors` as [..., plane].
-
-    Only the pixels with components are touched, since a model is mostly empty.
-    """
-    used = planes.any(axis=0)
-    out = np.zeros((*factors.shape[:-1], *used.shape), np.float32)
-    out[..., used] = factors @ planes[:, used]
-    return out
-
-
 @dataclass(frozen=True)
 class JoinedBoxImages(BoxImages):
     """One box's images, with its residual in each sub-band and each term of its model.
@@ -172,14 +162,14 @@ class JoinedBoxImages(BoxImages):
                 return nothing, 0, Ending.REACHED
             return change[:, *self.box.inner], int(change[:, *self.box.inner].any()), Ending.REACHED
         to_basis = spectra.basis.T * spectra.shares
-        residual = np.tensordot(np.float32(to_basis), self.residuals, 1)
+        residual = mix(to_basis, self.residuals)
         masks = self._masks(cleaning, prepared)
         masks = replace(masks, safe=prepared.safe_places(array) if array else {})
         cleaner = ClarkCleaner(residual, prepared, masks, cleaning, orders)
         if cleaning.afresh:
-            cleaner.add(self.terms, spectra.in_bands)
+            cleaner.subtract(self.terms, -spectra.in_bands)
         elif change is not None:
-            cleaner.add(-change, spectra.in_bands)
+            cleaner.subtract(change, spectra.in_bands)
         found, iterations, ending = cleaner.run(check)
         refits = orders.refits and prepared.scales[1:] and cleaner.depth <= orders.mask_level
         refits = refits and (cleaner.found_gaussians or self._has_gaussians)
@@ -189,7 +179,7 @@ class JoinedBoxImages(BoxImages):
             new = found if change is None else found + mix(to_basis, change)
             images = residual, mix(to_basis, self.terms), new
             found += refit_diffuse_sources(*images, prepared, self.mask, orders.noise, check)
-        found = np.tensordot(np.float32(spectra.from_bands @ spectra.basis), found, 1)
+        found = mix(spectra.from_bands @ spectra.basis, found)
         found, own, _ = self._own_part(found, iterations, ending, cleaning)
         if change is not None:
             found = found + change[:, *self.box.inner]

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER, ImageGeometry
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits, ResidualStatistics
-from skyfacet.science.deconvolution.filters import highest_near
+from skyfacet.science.deconvolution.filters import gaussian_smoothed, highest_near
 from skyfacet.science.deconvolution.fourier import fast_size, pixels_of, spectrum_of
 from skyfacet.science.deconvolution.hogbom import hogbom
 from skyfacet.science.deconvolution.radler_scales import multiscale_by_radler
@@ -169,7 +169,7 @@ class BoxImages:
     def smoothed_model_above(self, level: float) -> NDArray[np.bool_]:
         """Return where the model passes `level` Jy/beam once a round beam has smoothed it."""
         sigma = self.beam / math.sqrt(2 * HALF_POWER)
-        smoothed = scipy.ndimage.gaussian_filter(self.model, sigma)
+        smoothed = gaussian_smoothed(self.model, sigma)
         return np.asarray(np.abs(smoothed, out=smoothed) > level / (math.tau * sigma**2))
 
     def restored_noise(self, restored: Pixels) -> float:

@@ -18,9 +18,9 @@ from skyfacet.science.deconvolution.deblending import (
     SourcePixels,
     separate_sources,
 )
-from skyfacet.science.deconvolution.filters import highest_near
+from skyfacet.science.deconvolution.filters import highest_near, mix
 from skyfacet.science.deconvolution.gaussian_fits import fit_gaussian
-from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
+from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import (
     MARGIN,
     BoxImages,
@@ -48,7 +48,8 @@ _UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels wi
 _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
 _RINGING_REACH = 24  # pixels
 _SEEN_SCALES = 0.27, 0.37  # turns a pixel, between which the data give way to the Gaussian
-_RINGING_STEPS, _DAMPING, _POINTS_AT_ONCE = 6, 1e-6, 16
+_RINGING_STEPS, _DAMPING, _POINTS_AT_ONCE = 6, 1e-6, 32
+_FITTED_REACH = 2.6  # widths of the beam, where it is 7e-9
 _FIT_REACH = 1.5  # widths of a source, where a Gaussian is 0.002 of its peak
 _FIT_SIDE = 48  # pixels, at most, across the patch to which a Gaussian is fitted
 _POINT_LIKE = 0.005  # of its flux: a source that differs more from a point is left as it is
@@ -188,11 +189,23 @@ def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
     """Return a box's restored image in Jy/beam: the residual plus the model convolved with the
     beam.
     """
-    restored = _add_convolved(scene.residual.copy(), scene.model, beam_pixels(beam, pixel))
+    return _restored(scene.residual, scene.model, scene.noise, beam, pixel)
+
+
+def restore_core(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
+    """Return the core of that image, for which most of the margin is not needed."""
+    reach = max(len(beam_pixels(beam, pixel)) // 2, 2 * _RINGING_REACH)
+    y, x = (slice(max(side.start - reach, 0), side.stop + reach) for side in scene.box.inner)
+    restored = _restored(scene.residual[y, x], scene.model[y, x], scene.noise, beam, pixel)
+    return restored[relative_slices(scene.box.inner, (y, x))]
+
+
+def _restored(residual: Pixels, model: Pixels, noise: float, beam: Beam, pixel: float) -> Pixels:
+    restored = _add_convolved(residual.copy(), model, beam_pixels(beam, pixel))
     if beam.minor < _UNALIASED_BEAM * pixel:
-        patches = bright_patches(scene.model, _RINGING_POINT * scene.noise)
+        patches = bright_patches(model, _RINGING_POINT * noise)
         while some := list(islice(patches, _POINTS_AT_ONCE)):
-            _remove_ringing(restored, scene.model, some, beam, pixel)
+            _remove_ringing(restored, model, some, beam, pixel)
     return restored
 
 
@@ -205,17 +218,24 @@ def _remove_ringing(
     does see them, and would restore the point with a cross of ripples.
     """
     patches = [e for e in patches if model[e].sum(dtype=np.float64) > model[e].max() / 2]
-    offsets = np.arange(-_RINGING_REACH, _RINGING_REACH + 1)
     for cut in model.__getitem__, partial(_with_border, model):  # a border may hold a neighbour
         if not patches:
             return
         ripples, are_points = _ripples(np.array(list(map(cut, patches))), beam, pixel)
         for patch, own in compress(zip(patches, ripples, strict=True), are_points):
-            window = [offsets + (side.start + side.stop) // 2 for side in patch]
-            inside = [(e >= 0) & (e < side) for e, side in zip(window, model.shape, strict=True)]
-            pixels = np.ix_(*(each[kept] for each, kept in zip(window, inside, strict=True)))
-            restored[pixels] += own[np.ix_(*inside)]
+            window = _ripples_window(patch)
+            y, x = (
+                slice(max(e.start, 0), min(e.stop, end))
+                for e, end in zip(window, model.shape, strict=True)
+            )
+            restored[y, x] += own[relative_slices((y, x), window)]
         patches = list(compress(patches, ~are_points))
+
+
+def _ripples_window(patch: Region) -> Region:
+    """Return the square that a point's ripples fill, which may pass the edge of its box."""
+    y, x = ((side.start + side.stop) // 2 - _RINGING_REACH for side in patch)
+    return slice(y, y + 2 * _RINGING_REACH + 1), slice(x, x + 2 * _RINGING_REACH + 1)
 
 
 def _ripples(
@@ -228,7 +248,7 @@ def _ripples(
     drawn = np.array([_convolved(each, beam, pixel) for each in padded]) / fluxes
     passed = np.interp(np.abs(np.fft.fftfreq(len(offsets))), _SEEN_SCALES, [1, 0])
     smoothing = np.fft.ifft(passed).real[np.subtract.outer(offsets, offsets)]  # along either axis
-    errors = _gaussians_like(drawn, smoothing, _quadratic_form(beam, pixel)) - drawn
+    errors = _gaussians_like(drawn, smoothing, beam, pixel) - drawn
     seen = smoothing @ errors @ smoothing
     return fluxes * (errors - seen), np.abs(seen).max(axis=(1, 2)) < _POINT_LIKE
 
@@ -241,31 +261,41 @@ def _with_border(model: Pixels, patch: Region) -> Pixels:
     sides = list(zip(patch, model.shape, strict=True))
     wider = (slice(max(side.start - 1, 0), side.stop + 1) for side, _ in sides)
     missing = [(int(side.start == 0), int(side.stop == size)) for side, size in sides]
-    return np.pad(model[*wider], missing)
+    return np.pad(model[*wider], missing) if any(map(any, missing)) else model[*wider]
 
 
 def _gaussians_like(
-    images: NDArray[np.float64], smoothing: NDArray[np.float64], form: tuple[float, float, float]
+    images: NDArray[np.float64], smoothing: NDArray[np.float64], beam: Beam, pixel: float
 ) -> NDArray[np.float64]:
     """Fit a beam's height and place to each of [point, y, x] images, once both are smoothed.
 
     All are fitted at once, by Gauss and Newton's method, since threads would take turns at each.
+    The product of two smoothed images is that of one as it is with the other smoothed twice. So the
+    steps need only the few pixels that a beam covers.
     """
-    (a, b, c), offsets = form, np.arange(len(smoothing)) - len(smoothing) // 2
+    (a, b, c), offsets = (
+        _quadratic_form(beam, pixel),
+        np.arange(len(smoothing)) - len(smoothing) // 2,
+    )
     fits = np.tile([1.0, 0, 0], (len(images), 1))
-    for remaining in range(_RINGING_STEPS, -1, -1):
-        height, y, x = fits.T[..., None, None]
-        y, x = offsets[:, None] - y, offsets - x
+
+    def shapes_and_slopes(along: NDArray[np.int64]) -> tuple[NDArray[np.float64], ...]:
+        y, x = along[:, None] - fits[:, 1, None, None], along - fits[:, 2, None, None]
         down, across = a * y + b * x, b * y + c * x
-        shapes = np.exp(-np.minimum(y * down + x * across, -math.log(_NEGLIGIBLE)))
-        beams = height * shapes
-        if remaining:
-            columns = np.stack([shapes, 2 * beams * down, 2 * beams * across, images - beams], 1)
-            columns = (smoothing @ columns @ smoothing).reshape(len(images), 4, -1)
-            sums = columns[:, :3] @ columns.transpose(0, 2, 1)
-            steps = np.linalg.solve(sums[..., :3] + _DAMPING * np.eye(3), sums[..., 3:])
-            fits += steps[..., 0].clip(-0.5, 0.5)
-    return beams
+        return np.exp(-np.minimum(y * down + x * across, -math.log(_NEGLIGIBLE))), down, across
+
+    near = np.abs(offsets) <= _FITTED_REACH * beam.major / pixel + 1
+    twice = (smoothing @ smoothing)[near]
+    wanted, twice = twice @ images @ twice.T, twice[:, near]
+    for _ in range(_RINGING_STEPS):
+        (shapes, down, across), heights = shapes_and_slopes(offsets[near]), fits[:, :1, None]
+        slopes = np.stack([shapes, 2 * heights * shapes * down, 2 * heights * shapes * across], 1)
+        seen = twice @ slopes @ twice
+        seen = np.concatenate([seen, (wanted - heights * seen[:, 0])[:, None]], 1)
+        sums = slopes.reshape(len(fits), 3, -1) @ seen.reshape(len(fits), 4, -1).transpose(0, 2, 1)
+        steps = np.linalg.solve(sums[..., :3] + _DAMPING * np.eye(3), sums[..., 3:])
+        fits += steps[..., 0].clip(-0.5, 0.5)
+    return fits[:, :1, None] * shapes_and_slopes(offsets)[0]
 
 
 def restore_sub_band(scene: JoinedBoxImages, band: int, beam: Beam, pixel: float) -> Pixels:

@@ -174,21 +174,3 @@ float highest_peak(const CleanTask& task) {
   }
   return std::sqrt(found);
 }
-
-// Takes components from their planes to the sub-bands, through each one's PSF, and on to the polynomials.
-void apply_psfs(const PsfTask& task) {
-  constexpr ptrdiff_t RUN = 256;  // cells, which stay in the first-level cache
-  for (ptrdiff_t first = 0; first < task.cells; first += RUN) {
-    const int count = std::min(RUN, task.cells - first);
-    float seen[2 * RUN];
-    for (int band = 0; band < task.bands; ++band) {
-      for (int plane = 0; plane < task.planes; ++plane)
-        add_multiple(seen, task.components + 2 * (plane * task.cells + first), task.to_bands[band * task.planes + plane], 2 * count, !plane);
-      const float* const psf = task.psfs + band * task.cells + first;
-#pragma omp simd
-      for (int k = 0; k < count; ++k) seen[2 * k] *= psf[k], seen[2 * k + 1] *= psf[k];
-      for (int term = 0; term < task.terms; ++term)
-        add_multiple(task.dirty + 2 * (term * task.cells + first), seen, task.from_bands[term * task.bands + band], 2 * count, !band);
-    }
-  }
-}

@@ -26,12 +26,43 @@ struct ListTask {
   int64_t iterations;
 };
 
-// Transforms of images, as [plane or term][cell][real, imaginary], and of real PSFs, as [band][cell].
+constexpr int MOST_TERMS = 8;  // that are fitted
+
+// Transforms of images, as [plane or term][row][column][real, imaginary], and of real PSFs, as [band][row][column].
+// The residual's grid may be finer than that of the others.
 struct PsfTask {
   const float *components, *psfs, *to_bands, *from_bands;  // the last two are [band][plane] and [term][band]
-  float* dirty;
-  int planes, bands, terms;
-  ptrdiff_t cells;
+  float* residual;
+  int planes, bands, terms, rows, columns, residual_rows, residual_columns;
+  float scale;  // by which values are multiplied before their products are summed
+};
+
+// `places` count the pixels of a rectangle row by row. `responses` are real transforms, as [term][term][cell].
+struct SolveTask {
+  const float* responses;
+  const int* places;
+  const double* ridge;
+  double* values;  // [term][place], like the ridge
+  int terms, count, height, width;
+  const Fft &along_y, &along_x;
+  int iterations;
+  double tolerance;
+};
+
+// Places are [(y, x)][place] on a periodic grid, `kernels` is [plane][term][y][x], and `out` is [plane][target].
+struct ListedTask {
+  const float *kernels, *fluxes;
+  const int *places, *targets;
+  double* out;
+  int planes, terms, side, count, target_count;
+};
+
+// `factors` is [count][plane], and `out` is [count][y][x].
+struct MixTask {
+  std::vector<Samples> planes;
+  const double* factors;
+  float* out;
+  int count;
 };
 
 // An image in the corner of a larger grid, and that grid's transform, as [x][y up to half][real, imaginary].
@@ -76,7 +107,7 @@ struct WingTask {
 struct Loops {
   int64_t (*clean_peaks)(const CleanTask&);
   float (*highest_peak)(const CleanTask&);
-  void (*apply_psfs)(const PsfTask&);
+  std::pair<double, double> (*subtract_dirty)(const PsfTask&);
   void (*to_spectrum)(const FourierTask&);
   void (*to_pixels)(const FourierTask&, float factor);
   void (*add_stamps)(Samples image, Samples model, const double* kernel, int side);
@@ -84,4 +115,9 @@ struct Loops {
   void (*fit_point)(const PointTask&);
   int64_t (*clean_listed)(const ListTask&);
   void (*add_wings)(const WingTask&);
+  void (*solve_gaussians)(const SolveTask&);
+  void (*smooth)(Samples pixels, const double* weights, int reach, Samples out);
+  void (*find_medians)(Samples pixels, int reach, Samples out);
+  void (*mix_planes)(const MixTask&);
+  void (*convolve_listed)(const ListedTask&);
 };

@@ -54,18 +54,19 @@ int64_t clean_listed(Packed<float> values, Packed<int> places, Packed<float> psf
   return done;
 }
 
-Packed<Complex> apply_psfs(Packed<Complex> components, Packed<float> psfs, Cast<float> to_bands, Cast<float> from_bands) {
-  require(components.ndim() == 3 && psfs.ndim() == 3 && to_bands.ndim() == 2 && from_bands.ndim() == 2, "bad shapes");
-  const int planes = components.shape(0), bands = psfs.shape(0), terms = from_bands.shape(0);
-  require(planes && bands && std::equal(psfs.shape() + 1, psfs.shape() + 3, components.shape() + 1) &&
-              to_bands.shape(0) == bands && to_bands.shape(1) == planes && from_bands.shape(1) == bands,
+std::pair<double, double> subtract_dirty(Packed<Complex> residual, Packed<Complex> components, Packed<float> psfs,
+                                         Cast<float> to_bands, Cast<float> from_bands, float scale) {
+  require(residual.ndim() == 3 && components.ndim() == 3 && psfs.ndim() == 3 && to_bands.ndim() == 2 && from_bands.ndim() == 2,
           "bad shapes");
-  Packed<Complex> dirty({py::ssize_t(terms), psfs.shape(1), psfs.shape(2)});
-  const PsfTask task{(const float*)components.data(), psfs.data(), to_bands.data(), from_bands.data(),
-                     (float*)dirty.mutable_data(), planes, bands, terms, psfs.shape(1) * psfs.shape(2)};
+  const int planes = components.shape(0), bands = psfs.shape(0), terms = residual.shape(0), rows = psfs.shape(1), columns = psfs.shape(2);
+  require(planes && bands && 0 < terms && terms <= MOST_TERMS && components.shape(1) == rows && components.shape(2) == columns &&
+              rows <= residual.shape(1) && columns <= residual.shape(2) && to_bands.shape(0) == bands &&
+              to_bands.shape(1) == planes && from_bands.shape(0) == terms && from_bands.shape(1) == bands,
+          "bad shapes");
+  const PsfTask task{(const float*)components.data(), psfs.data(), to_bands.data(), from_bands.data(), (float*)residual.mutable_data(),
+                     planes, bands, terms, rows, columns, int(residual.shape(1)), int(residual.shape(2)), scale};
   py::gil_scoped_release release;
-  loops->apply_psfs(task);
-  return dirty;
+  return loops->subtract_dirty(task);
 }
 
 // The interpreter's lock guards these. There are few sizes, since all are products of small primes.
@@ -92,6 +93,65 @@ void to_pixels(Packed<Complex> spectrum, float factor, Strided<float> pixels) {
   const FourierTask task = fourier_task(pixels, spectrum);
   py::gil_scoped_release release;
   loops->to_pixels(task, factor);
+}
+
+void solve_gaussians(Cast<float> responses, Packed<bool> outline, Cast<double> ridge, int iterations, double tolerance,
+                     Packed<double> values) {
+  require(responses.ndim() == 4 && outline.ndim() == 2 && values.ndim() == 2, "bad shapes");
+  std::vector<int> places;
+  for (int place = 0; place < outline.size(); ++place)
+    if (outline.data()[place]) places.push_back(place);
+  const int terms = values.shape(0), count = places.size(), height = 2 * (responses.shape(3) - 1), width = responses.shape(2);
+  require(responses.shape(0) == terms && responses.shape(1) == terms && values.shape(1) == count && ridge.size() == values.size() &&
+              height > 1 && width > 1 && outline.shape(0) <= height && outline.shape(1) <= width,
+          "bad shapes");
+  const SolveTask task{responses.data(), places.data(), ridge.data(), values.mutable_data(), terms, count,
+                       int(outline.shape(0)), int(outline.shape(1)), fft_of(height), fft_of(width), iterations, tolerance};
+  py::gil_scoped_release release;
+  loops->solve_gaussians(task);
+}
+
+std::pair<Samples, Samples> alike(const Strided<float>& one, const Strided<float>& other) {
+  const Samples from = Rows<float>(one).plain(), to = Rows<float>(other).plain();
+  require(from.rows > 0 && from.channels > 0 && to.rows == from.rows && to.channels == from.channels, "bad shapes");
+  return {from, to};
+}
+
+void smooth(Strided<float> pixels, Cast<double> weights, Strided<float> out) {
+  const auto [from, to] = alike(pixels, out);
+  require(weights.size(), "bad shapes");
+  py::gil_scoped_release release;
+  loops->smooth(from, weights.data(), weights.size() - 1, to);
+}
+
+void find_medians(Strided<float> pixels, int reach, Strided<float> out) {
+  const auto [from, to] = alike(pixels, out);
+  require(reach >= 0, "a negative reach");
+  py::gil_scoped_release release;
+  loops->find_medians(from, reach, to);
+}
+
+void mix_planes(Cast<double> factors, std::vector<Strided<float>> planes, Packed<float> out) {
+  require(factors.ndim() == 2 && planes.size() && size_t(factors.shape(1)) == planes.size(), "bad shapes");
+  MixTask task{{}, factors.data(), out.mutable_data(), int(factors.shape(0))};
+  for (const auto& plane : planes) task.planes.push_back(alike(plane, planes[0]).first);
+  require(out.size() == task.count * planes[0].size(), "bad shapes");
+  py::gil_scoped_release release;
+  loops->mix_planes(task);
+}
+
+Packed<double> convolve_listed(Packed<float> kernels, Cast<int> places, Cast<float> fluxes, Cast<int> targets) {
+  require(kernels.ndim() == 4 && kernels.shape(2) == kernels.shape(3), "bad shapes");
+  const int planes = kernels.shape(0), terms = kernels.shape(1), side = kernels.shape(2), count = places.size() / 2;
+  require(fluxes.size() == terms * count, "bad shapes");
+  for (const auto& each : {places, targets})
+    require(std::all_of(each.data(), each.data() + each.size(), [&](int at) { return 0 <= at && at < side; }), "a place is off the grid");
+  Packed<double> out({py::ssize_t(planes), targets.size() / 2});
+  const ListedTask task{kernels.data(), fluxes.data(), places.data(), targets.data(), out.mutable_data(),
+                        planes, terms, side, count, int(out.shape(1))};
+  py::gil_scoped_release release;
+  loops->convolve_listed(task);
+  return out;
 }
 
 void add_stamps(Strided<float> image, Strided<float> model, Packed<double> kernel) {
@@ -143,7 +203,14 @@ PYBIND11_MODULE(_native, module) {
   module.def("highest_peak", highest_peak, "residual"_a, "allowed"_a, "negative"_a, "slope_weight"_a);
   module.def("clean_listed", clean_listed, "values"_a.noconvert(), "places"_a, "psf"_a, "level"_a, "ceiling"_a, "gain"_a,
              "negative"_a, "iterations"_a, "fluxes"_a.noconvert());
-  module.def("apply_psfs", apply_psfs, "components"_a, "psfs"_a, "to_bands"_a, "from_bands"_a);
+  module.def("subtract_dirty", subtract_dirty, "residual"_a.noconvert(), "components"_a, "psfs"_a, "to_bands"_a,
+             "from_bands"_a, "scale"_a);
+  module.def("solve_gaussians", solve_gaussians, "responses"_a, "outline"_a, "ridge"_a, "iterations"_a, "tolerance"_a,
+             "values"_a.noconvert());
+  module.def("convolve_listed", convolve_listed, "kernels"_a, "places"_a, "fluxes"_a, "targets"_a);
+  module.def("smooth", smooth, "pixels"_a, "weights"_a, "out"_a.noconvert());
+  module.def("find_medians", find_medians, "pixels"_a, "reach"_a, "out"_a.noconvert());
+  module.def("mix_planes", mix_planes, "factors"_a, "planes"_a, "out"_a.noconvert());
   module.def("to_spectrum", to_spectrum, "pixels"_a, "spectrum"_a.noconvert());
   module.def("to_pixels", to_pixels, "spectrum"_a, "factor"_a, "pixels"_a.noconvert());
   module.def("add_stamps", add_stamps, "image"_a.noconvert(), "model"_a, "kernel"_a);
