@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.rehearsal import observation
+from benchmarks.rehearsal import keeping, observation
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.observation import SimulatedTable, admit, admit_or_reuse
 from benchmarks.rehearsal.tables import Table
@@ -54,7 +54,7 @@ def test_a_listed_model_spares_a_predict_most_of_its_time_on_slow_links():
 
 def test_a_rehearsal_behind_an_ionosphere_reaches_its_end():
     command = [sys.executable, "-m", "benchmarks.rehearsal", "selfcal", "--nodes=2", "--cores=2"]
-    command += [*TINY, "--screens", "--small-every=0"]
+    command += [*TINY, "--screens", "--small-every=0", "--jobs=2"]
     lines = subprocess.check_output(command, cwd=Path(__file__).parents[1], text=True).splitlines()
     assert any(line.startswith("residual-final-0") for line in lines)  # as screens begin again
     assert json.loads(lines[-1])["hours"] > 0
@@ -98,20 +98,22 @@ def test_sums_that_all_go_to_one_facet_hold_a_pass_back():
 
 def test_gains_that_nothing_keeps_are_fetched_for_every_unit():
     hardware, table = Hardware(4, 4, 64), Table(1, 2**30, is_kept=False)
-    again, once = (
+    again, once, on_disk = (
         rehearse(hardware, 4, tables=(each,)).steps[0]
-        for each in (table, table._replace(is_kept=True))
+        for each in (table, table._replace(is_kept=True), table._replace(is_expected=True))
     )
     fetched = 4 * hardware.cores * table.tile_bytes / hardware.link
     assert again.needs["links"] == pytest.approx(fetched, rel=0.1)
     assert once.needs["links"] == pytest.approx(fetched / 4, rel=0.2)
     assert again.seconds > once.seconds
+    assert on_disk.needs["links"] < once.needs["links"] / 2
+    assert on_disk.needs["disks"] == pytest.approx(fetched * hardware.link / hardware.disk, rel=0.1)
 
 
 def test_plans_that_were_kept_under_other_rules_are_made_again(monkeypatch, tmp_path):
     table = SimulatedTable(SimulationSpec("demo", 1, {"dumps": 1}))
     for rules in ("old", "old", "new"):
-        monkeypatch.setattr(observation, "own_rules", lambda rules=rules: rules)
+        monkeypatch.setattr(keeping, "code", lambda rules=rules: rules)
         admit_or_reuse("invert", table, Hardware(2, 2, 64), tmp_path)
     assert len(list(tmp_path.glob("invert-*"))) == 2
 

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
-from benchmarks.rehearsal import report, timing
+from benchmarks.rehearsal import report, side_by_side, timing
 from benchmarks.rehearsal.cube import CubeDirector, admit_cube
 from benchmarks.rehearsal.director import Director, Settings
 from benchmarks.rehearsal.hardware import GIB, Hardware
@@ -73,8 +73,9 @@ def parse() -> argparse.Namespace:
     add("--rack-nodes", type=int, default=Hardware.rack_nodes, metavar="N", help="in each rack")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change `karoo`")
     add("--cube-field", type=float, default=1, metavar="SHARE", help="of the whole, across")
+    add("--jobs", type=int, default=1, metavar="N", help="processes that share the steps")
     add("--seed", type=int, default=1)
-    add("--keep", type=Path, metavar="FOLDER", help="keep the plans here, or use those kept")
+    add("--keep", type=Path, metavar="FOLDER", help="for the plans and costs, to be used again")
     arguments = parser.parse_args()
     sizes = arguments.nodes, arguments.cores, arguments.gib, arguments.link, arguments.units_each
     if min(*sizes, arguments.uplink, arguments.slowness) <= 0:
@@ -83,6 +84,9 @@ def parse() -> argparse.Namespace:
         parser.error("--ingest, --generating, --components and --small-every must not be negative")
     if arguments.rack_nodes < 1 or (arguments.faults and arguments.rack_nodes >= arguments.nodes):
         parser.error("--rack-nodes must be above 0, and with --faults below --nodes")
+    is_plain = arguments.kind == "selfcal" and not (arguments.small_every or arguments.faults)
+    if arguments.jobs < 1 or (arguments.jobs > 1 and not is_plain):
+        parser.error("--jobs must be 1, or more for a selfcal with --small-every 0 and no --faults")
     return arguments
 
 
@@ -130,14 +134,19 @@ def main(arguments: argparse.Namespace) -> None:
         arguments.small_every,
         arguments.seed,
         measure=partial(timing.measure, components=arguments.components),
+        components=arguments.components,
+        keep=arguments.keep,
         on_step=report.print_step,
         faulty_stages=arguments.faults,
         repairs=arguments.repair,
         screens=arguments.screens,
         suspects=not arguments.no_suspects,
     )
-    director = CubeDirector if arguments.kind == "cube" else Director
-    outcome = director(run, table, hardware, settings).rehearse()
+    director = partial(CubeDirector if arguments.kind == "cube" else Director, run, table, hardware)
+    if arguments.jobs > 1:
+        outcome = side_by_side.rehearse(director, settings, arguments.jobs)
+    else:
+        outcome = director(settings).rehearse()
     report.print_stages(outcome)
     report.print_faults(outcome)
     print(json.dumps(report.summary(outcome)))

@@ -6,9 +6,10 @@ import math
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field, replace
-from functools import cache
+from functools import cache, partial
 from itertools import count
 from operator import attrgetter
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +21,7 @@ from benchmarks.rehearsal.clock import VirtualClock
 from benchmarks.rehearsal.estimates import Reading, StepEstimate, extrapolate
 from benchmarks.rehearsal.faults import SAMPLE_SECONDS, FaultCost, Faults
 from benchmarks.rehearsal.hardware import Hardware
+from benchmarks.rehearsal.keeping import kept
 from benchmarks.rehearsal.observation import AdmittedRun, SimulatedTable, admit, report_nodes
 from benchmarks.rehearsal.timing import PassCosts
 from benchmarks.rehearsal.workers import StandInRuntime
@@ -55,7 +57,10 @@ class Settings:
     seed: int = 1
     cpu_factor: float = 1.0  # see `VirtualClock`
     measure: Measure = timing.measure
+    components: float = math.inf  # as `measure` has them
+    keep: Path | None = None  # a folder for what that finds
     on_step: Callable[[StepEstimate], None] = lambda _: None
+    takes: Callable[[int], bool] = lambda _: True  # a step of a new kind, given its number
     faulty_stages: Collection[str] = ()  # the first step of each suffers every kind of fault
     repairs: bool = False  # whether a large array must solve on all the data, and read them again
     screens: bool = False  # whether it is behind an ionosphere
@@ -84,10 +89,10 @@ class Outcome:
 class _Kind(NamedTuple):
     """What steps have in common if they take the same time."""
 
-    operation: str
+    operation: str  # or the step's own name, if it reads no data
     plan: str
     has_gains: bool
-    has_directions: bool
+    directions: float
     screens: float | None  # as the last solve had it: 0 if it only listed their sky
     is_cached: bool
 
@@ -118,7 +123,7 @@ class Director:
         self._whole_plan = cache(lambda ref: Plan.decode(read(self._store, ref)))
         self._estimates: dict[_Kind, StepEstimate] = {}
         self._read: set[tuple[str, bool]] = set()  # the data in the caches, and if whole
-        self._directions = 0.0
+        self._directions, self._is_taken = 0.0, True  # the present step
         self._screens: float | None = None
         self._idle: Reading  # over some time in which there was nothing to do
         self._last_beat = math.inf
@@ -247,16 +252,20 @@ class Director:
         workload = Workload(step, plan, 1, PassCosts(), hardware, shards, kind.is_cached)
         if kind in self._estimates:
             return workload
+        self._is_taken = self._settings.takes(len(self._outcome.steps))
+        if not self._is_taken:
+            return workload
         found = Counter(self._statistics(workload))
         if not step.reads_data:
             recorded = results.recording(self._settings.screens)
-            seconds = found["load_seconds"] + found["stream_seconds"] + found["finish_seconds"]
-            larger = plan.layout.facet_size**2 / recorded["pixels"] * recorded["cores"] / plan.slots
-            return replace(workload, finishing_seconds=seconds * larger * hardware.slowness)
+            seconds = found[results.HOST_SECONDS] * plan.layout.facet_size**2 / recorded["pixels"]
+            return replace(workload, finishing_seconds=seconds / plan.slots * hardware.slowness)
+        inputs = self._table.recipe, self._settings.components, kind._replace(is_cached=False)
+        measure = partial(self._settings.measure, step, plan, self._table, self._store)
         return replace(
             workload,
             most_units=self._settings.units_each * hardware.gridders,
-            costs=self._settings.measure(step, plan, self._table, self._store),
+            costs=kept(self._settings.keep, "costs", inputs, measure),
             finishing_seconds=found["finish_seconds"] * ("gains" in step.makes),
         )
 
@@ -267,13 +276,13 @@ class Director:
         return results.recorded_like(workload.step, *found) if replays else {}
 
     def _kind_of(self, step: Step) -> _Kind:
-        operation = step.operation["type"]
+        operation = step.operation["type"] if step.reads_data else step.name
         held = {(step.observation.id, whole) for whole in (True, step.reads_visibilities)}
         has_gains = bool(step.operation.get("gains"))
-        has_directions = has_gains and step.reads_visibilities and self._directions > 0
+        directions = self._directions if has_gains and step.reads_visibilities else 0.0
         is_cached = step.reads_data and bool(held & self._read)
         screens = self._screens if has_gains and step.reads_visibilities else None
-        return _Kind(operation, step.plan.key, has_gains, has_directions, screens, is_cached)
+        return _Kind(operation, step.plan.key, has_gains, directions, screens, is_cached)
 
     def _on_commit(self, put: Mapping[str, bytes]) -> None:
         for run in (decode(Run, value) for key, value in put.items() if key.startswith("runs/")):
@@ -299,10 +308,11 @@ class Director:
             if stream := self._runtime.streams.get(self._id):
                 for_units = for_units._replace(**stream.loop_readings())
             estimate = extrapolate(workload, used, for_units, self._idle)
-            self._estimates[kind] = estimate
+            self._estimates[kind] = estimate = replace(estimate, is_taken=self._is_taken)
         self._runtime.streams.pop(self._id, None)
         self._outcome.steps.append(estimate)
-        self._settings.on_step(estimate)
+        if estimate.is_taken:
+            self._settings.on_step(estimate)
         if step.kind == "restored":
             self._outcome.export_seconds = workload.export_seconds
         self._directions = self._statistics(workload).get("directions", self._directions)

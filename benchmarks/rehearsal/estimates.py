@@ -67,6 +67,7 @@ class StepEstimate:
             share their cores with facet workers; or only the busiest rack's `uplink`, the busiest
             `host` of facets, or the `coordinator`.
         receiving: For how long each machine's link brings it data.
+        is_taken: If not, its work was left to another process, and these figures mean nothing.
     """
 
     name: str
@@ -77,6 +78,7 @@ class StepEstimate:
     coordinator_cpu: float
     needs: dict[str, float]
     receiving: NDArray[np.float64]
+    is_taken: bool = True
 
     @property
     def roofline(self) -> float:

@@ -126,8 +126,9 @@ class Queue:
     def serve_first(self, now: float, seconds: float) -> float:
         """The same for a short request, which overtakes the long ones, as sharing would let it."""
         self.serve(now, seconds)
-        self._free_for_short = max(self._free_for_short, now) + seconds * self.slowness
-        return self._free_for_short
+        free = self._free_for_short
+        self._free_for_short = free = (free if free > now else now) + seconds * self.slowness
+        return free
 
     def clear(self, now: float) -> None:
         """Drop the requests that have yet to be served."""
@@ -152,7 +153,8 @@ class Link:
     def carry(self, now: float, size: float, serve: Serve = Queue.serve_first) -> float:
         """Return when so many bytes will have passed both."""
         through_rack = serve(self.uplink, now, size / self.uplink_rate)
-        return max(serve(self.own, now, size / self.rate), through_rack)
+        through_own = serve(self.own, now, size / self.rate)
+        return through_own if through_own > through_rack else through_rack
 
 
 @dataclass

@@ -1,7 +1,6 @@
 """The table of a stored observation that is too large to store, and the admission of its run."""
 
 import math
-import pickle
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -13,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.rehearsal.hardware import STORED_BYTES, Hardware
+from benchmarks.rehearsal.keeping import kept
 from skyfacet.admission.submission import build_submission, quick_submission
 from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, NewSelfcal
 from skyfacet.catalog import Catalog
@@ -27,11 +27,10 @@ from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.chunks.sources import OpenChunk, WholeSource, simulation_of
 from skyfacet.state.cluster import nodes
-from skyfacet.state.cluster.rules import PACKAGE, own_rules, rules_of
 from skyfacet.state.images import write_tile
 from skyfacet.state.records import Node, Observation, SimulationSpec, decode, derived_id, encode
 from skyfacet.state.runs import Submission
-from skyfacet.store import checksum, write
+from skyfacet.store import write
 from skyfacet.store.memory import MemoryStore
 from skyfacet.system.machine import usable_cores
 
@@ -206,20 +205,9 @@ def admit_or_reuse(
     folder: Path | None,
     afresh: Callable[[SimulatedTable, Hardware], AdmittedRun] | None = None,
 ) -> AdmittedRun:
-    """Do `admit`, or `afresh`, which take minutes. A `folder` keeps the result for next time.
-
-    That is for as long as the science and the planning stay the same. A coordinator would not take
-    up a run that was admitted by other rules.
-    """
-    afresh = afresh or partial(admit, kind)
-    if not folder:
-        return afresh(table, hardware)
-    code = own_rules(), *(rules_of(PACKAGE / each) for each in ("admission", "planning"))
-    request = table.recipe, hardware.nodes, hardware.cores, hardware.caps, code
-    if not (path := folder / f"{kind}-{checksum(encode(request))}.pickle").exists():
-        folder.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(pickle.dumps(afresh(table, hardware)))
-    return pickle.loads(path.read_bytes())
+    """Do `admit`, or `afresh`, which take minutes. A `folder` keeps the result for next time."""
+    request = table.recipe, hardware.nodes, hardware.cores, hardware.caps
+    return kept(folder, kind, request, partial(afresh or partial(admit, kind), table, hardware))
 
 
 def admit_to(api: Api, kind: str, request: NewRun) -> AdmittedRun:

@@ -7,10 +7,14 @@ With `--screens` it takes twice as long.
 
 import json
 import sys
+import time
+from contextlib import suppress
+
+import psutil
 
 from benchmarks import setting
 from benchmarks.rehearsal.observation import BRIGGS
-from benchmarks.rehearsal.results import recording_path
+from benchmarks.rehearsal.results import HOST_SECONDS, recording_path
 from skyfacet.client import Client
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.state.chunks.sources import simulation_of
@@ -31,6 +35,8 @@ SCREENED = SimulationSpec(
 )
 """Like the true run's sky, and unlike the other, it has many sources that each antenna sees."""
 
+_POLL_SECONDS = 0.1
+
 
 def true_sky(client: Client, recipe: SimulationSpec) -> TrueSky:
     if (simulation := simulation_of(recipe)).field:
@@ -39,6 +45,30 @@ def true_sky(client: Client, recipe: SimulationSpec) -> TrueSky:
     client.simulate(recipe.preset, "noise", seed=recipe.seed, options=options, streamed=True)
     noise = client.wait(client.invert("noise", simulation.image, weighting=BRIGGS).id)
     return FlatSky(simulation, float(client.image(noise.id).std(dtype=float)))
+
+
+def host_seconds(client: Client, run: str) -> dict[str, float]:
+    """Wait for a run, and return the CPU time that the facet workers spent in each of its steps."""
+    everyone = psutil.Process().children(recursive=True)
+    hosts = [each for each in everyone if "FacetWorker" in " ".join(each.cmdline()[:1])]
+    assert hosts, "No facet worker was found."
+
+    def used() -> float:
+        total = 0.0
+        for each in (one for host in hosts for one in (host, *host.children(recursive=True))):
+            with suppress(psutil.NoSuchProcess):  # its parent has counted it
+                total += sum(each.cpu_times()[:4])
+        return total
+
+    found, before, has_ended = dict[str, float](), used(), False
+    while not has_ended:
+        time.sleep(_POLL_SECONDS)
+        status = client.status(run)
+        if new := {each.name for each in status.steps if each.statistics} - found.keys():
+            before, earlier = used(), before
+            found |= dict.fromkeys(new, (before - earlier) / len(new))
+        has_ended = status.ended
+    return found
 
 
 def main() -> None:
@@ -53,14 +83,16 @@ def main() -> None:
             recipe.preset, "night", seed=recipe.seed, options=recipe.options, streamed=False
         )
         run = client.selfcal("night", simulation.image, weighting=BRIGGS, strategy=strategy)
-        run = client.wait(run.id)
+        seconds, run = host_seconds(client, run.id), client.wait(run.id)
         image, beam = client.image(run.id), client.manifest(run.id).image.beam
         verdict = true_sky(client, recipe).judge(image, beam, refracted=arguments.screens)
     print(f"{len(run.steps)} steps in {run.seconds:.0f} s: {verdict}", *run.warnings, sep="\n")
     if verdict.misses:
         sys.exit("The recording is left as it was.")
     steps = [step.model_dump(include={"name", "kind", "thin", "statistics"}) for step in run.steps]
-    about = {"verdict": str(verdict), "pixels": image.size, "cores": setting.local_cores(arguments)}
+    for step in steps:
+        step["statistics"][HOST_SECONDS] = seconds[step["name"]]
+    about = {"verdict": str(verdict), "pixels": image.size}
     text = json.dumps(about | {"steps": steps}).replace(' {"name"', '\n{"name"')
     recording_path(arguments.screens).write_text(text + "\n")
 

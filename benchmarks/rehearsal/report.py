@@ -14,7 +14,10 @@ HOUR = 3600
 
 def print_step(step: StepEstimate) -> None:
     basis = f"{step.rehearsed:.0%} rehearsed" if step.rehearsed else "as an earlier step"
-    print(f"{step.name:24}{step.stage:24}{step.seconds:8,.0f} s   {basis}", flush=True)
+    limit = max(step.needs, key=step.needs.__getitem__)
+    times = f"{step.seconds:8,.0f} s   roofline {step.roofline:5,.0f} s"
+    times += f", {limit} {step.needs[limit]:,.0f} s"
+    print(f"{step.name:24}{step.stage:24}{times:54}{basis}", flush=True)
 
 
 def print_stages(outcome: Outcome) -> None:

@@ -39,6 +39,10 @@ from skyfacet.state.gains import TILE_BYTES
 from skyfacet.state.records import Step
 from skyfacet.store import Ref, Store, checksum, write
 
+HOST_SECONDS = "host_cpu_seconds"
+"""A recorded step's CPU time in the facet workers. A crowded machine changes that far less than it
+changes the step's length."""
+
 _SUSPECT_WIDTH = 1.003  # the ratio of the highest frequency to the lowest
 
 

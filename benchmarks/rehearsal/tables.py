@@ -20,6 +20,7 @@ class Table(NamedTuple):
     tiles: int
     tile_bytes: int
     is_kept: bool  # so that the gridder asks for each only once in a pass
+    is_expected: bool = False  # so that they are read ahead, and stay on the node's disk
 
 
 class Transfers(NamedTuple):
@@ -34,6 +35,8 @@ class TableTraffic(NamedTuple):
 
     asked: Transfers = Transfers()  # by its gridder, of its node's facet worker
     fetched: Transfers = Transfers()  # by that, from the pieces' homes
+    disk_bytes: float = 0.0  # that it reads from its node's disk, or writes there
+    wait_seconds: float = 0.0  # with its core held, even if nobody else is being served
     first_reads: float = 0.0  # the share of the kept tables that its gridder had yet to read
 
 
@@ -79,15 +82,25 @@ def table_traffic(tables: Sequence[Table], plan: Plan, hardware: Hardware) -> Ta
         return TableTraffic()
     random, chunks = np.random.default_rng(0), int(plan.chunks.max()) + 1
     shape = _REPLAYED_NODES, hardware.cores, math.ceil(plan.unit_count / hardware.gridders)
-    asked, fetched = np.zeros((2, len(tables)))
+    read, asked, fetched = counts = np.zeros((3, len(tables)))
     for node in random.integers(0, plan.unit_count, shape).tolist():
-        cache = _Cache(SHARE_OF_CAP * hardware.caps[1])
+        memory, disk = _Cache(SHARE_OF_CAP * hardware.caps[1]), _Cache(math.inf)
         requests = (each for units in node for each in _requests(tables, plan, units, chunks))
-        for _, table, tile in sorted(requests):
-            asked[table] += 1
-            fetched[table] += cache.misses((table, tile), tables[table].tile_bytes)
-    tiles, sizes, is_kept = np.transpose(tables)
-    each_tile, units = np.c_[np.ceil(sizes / PIECE_BYTES), sizes], math.prod(shape)
-    first_reads = asked @ (sizes * is_kept) / max(tiles @ (sizes * is_kept), 1) / units
-    moved = (Transfers(*(each @ each_tile / units).tolist()) for each in (asked, fetched))
-    return TableTraffic(next(moved), next(moved), float(first_reads))
+        for _, number, tile in sorted(requests):
+            table, key = tables[number], (number, tile)
+            read[number] += 1
+            if hardware.is_remote and (not table.is_expected or disk.misses(key, table.tile_bytes)):
+                asked[number] += 1
+                fetched[number] += memory.misses(key, table.tile_bytes)
+    counts /= math.prod(shape)
+    tiles, sizes, is_kept, is_expected = np.transpose(tables)
+    pieces = np.ceil(sizes / PIECE_BYTES)
+    waits = (asked + 2 * fetched) * pieces * hardware.piece_seconds
+    waits += fetched * (hardware.network_latency + sizes / hardware.link)
+    return TableTraffic(
+        asked=Transfers(float(asked @ pieces), float(asked @ sizes)),
+        fetched=Transfers(float(fetched @ pieces), float(fetched @ sizes)),
+        disk_bytes=float(read @ (sizes * is_expected)) * hardware.is_remote,
+        wait_seconds=float(waits @ (1 - is_expected)),
+        first_reads=float(read @ (sizes * is_kept) / max(tiles @ (sizes * is_kept), 1)),
+    )

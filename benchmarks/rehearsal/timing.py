@@ -71,10 +71,6 @@ class PassCosts:
     tables: tuple[Table, ...] = ()  # of gains
     first_read_seconds: float = 0.0  # of a gridder, for all of those that it then keeps
 
-    @property
-    def has_uneven_sums(self) -> bool:
-        return any(len(set(each)) > 1 for each in (self.term_bytes, self.slow_bytes))
-
 
 class _Probed(NamedTuple):
     """What a gridder did for tiny chunks of random antennas at every time of the observation."""
@@ -110,9 +106,13 @@ class _NotingStore:
 
     def __init__(self, store: Store) -> None:
         self._store, self.asked = store, Counter[Ref]()
+        self.expected = set[Ref]()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._store, name)
+
+    def begin_shared(self, refs: Sequence[Ref]) -> None:
+        self.expected.update(refs)
 
     def find_shared(self, ref: Ref) -> None:
         self.asked[ref] += 1
@@ -260,7 +260,10 @@ class _Sampler:
             sums = {name: sums.get(name, 0) + each for name, each in _bytes_by_field(terms).items()}
         first = asked.copy()  # a table's stand-ins are all one object, so it is asked for often
         again = self._run(units[0])[1]
-        tables = tuple(Table(count, ref.size, asked[ref] == count) for ref, count in first.items())
+        tables = tuple(
+            Table(count, ref.size, asked[ref] == count, ref in self._store.expected)
+            for ref, count in first.items()
+        )
         keeps_tiles = any(each.is_kept and each.tiles > _PROBES for each in tables)
         first_reads = max(float(np.median(seconds)) - again, 0) * len(units) * keeps_tiles
         return _Probed(tables, first_reads, sums)

@@ -380,7 +380,7 @@ class _Gridder(_Worker):
         seconds = left * (seconds + work.overhead_seconds) * machine.slowness
         taken = min(machine.owed, seconds)
         machine.owed -= taken
-        attempt.delay = taken + workload.table_wait_seconds
+        attempt.delay = taken + workload.table_traffic.wait_seconds
         has_model = self._pull_model(attempt, work)
         computed = max(has_model + seconds + attempt.delay, self._pull_tables(workload))
         read = self.read(work.read_bytes, work.fetched_bytes, work.kept_bytes)
@@ -395,8 +395,11 @@ class _Gridder(_Worker):
             report = spent, Receipt(Tally()), []
         else:
             sums, facets = workload.sums_bytes(work), attempt.job.layout.facet_count
-            most, sent = int(work.image_bytes + sums.max()), int(facets * work.image_bytes)
-            sent += int(sums.sum())
+            most, sent = (
+                int(work.image_bytes + max(sums, default=0)),
+                int(facets * work.image_bytes),
+            )
+            sent += int(sum(sums))
             machine.link_out.carry(now, sent)
             held = min(sent, workload.plan.unit_image_bytes)
             report = UnitGriddedReport(held, most, 1, size, spent, workload.hardware.logs)
@@ -405,7 +408,7 @@ class _Gridder(_Worker):
 
     def _pull_tables(self, workload: Workload) -> float:
         """Return when the node and the pieces' homes will have served a unit's tiles of gains."""
-        (asked, fetched, _), now = workload.table_traffic, self.now()
+        (asked, fetched, *_), now = workload.table_traffic, self.now()
         if not asked.pieces:
             return now
 

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cache, cached_property, partial
+from itertools import zip_longest
 
 import numpy as np
 from numpy.typing import NDArray
@@ -144,15 +145,17 @@ class Workload:
         pulls = [terms, *[image / sub_bands] * sub_bands] if sub_bands else [terms + image]
         if "visibilities" not in self.step.makes:
             overhead += hosts * sum(self.exchange_seconds(each * facets / hosts) for each in pulls)
-        overhead += self.table_traffic.asked.pieces * hardware.piece_seconds
+        tables = self.table_traffic
+        overhead += tables.asked.pieces * hardware.piece_seconds
+        overhead += tables.disk_bytes * hardware.cached_cost
         seconds = share * costs.transform_seconds + size * costs.other_seconds
-        seconds += self.table_traffic.first_reads * costs.first_read_seconds
+        seconds += tables.first_reads * costs.first_read_seconds
         if self.step.reads_visibilities and costs != PassCosts():
             seconds += visibilities * hardware.generating
         return UnitWork(
             seconds,
             overhead,
-            read,
+            read + tables.disk_bytes,
             fetched,
             model,
             calls,
@@ -163,27 +166,20 @@ class Workload:
             kept,
         )
 
-    def sums_bytes(self, work: UnitWork) -> NDArray[np.float64]:
-        """Return what a unit sends to each facet besides its image."""
-        terms, slow = self._sums_bytes
-        return work.size * terms + slow
+    def sums_bytes(self, work: UnitWork) -> list[float]:
+        """Return what a unit sends to each facet besides its image. That may be nothing."""
+        return [
+            work.size * terms + slow
+            for terms, slow in zip_longest(*self._sums_bytes, fillvalue=0.0)
+        ]
 
-    @cached_property
-    def _sums_bytes(self) -> tuple[NDArray[np.float64], ...]:
-        none = (0.0,) * self.whole.layout.facet_count
-        return tuple(np.array(e or none) for e in (self.costs.term_bytes, self.costs.slow_bytes))
+    @property
+    def _sums_bytes(self) -> tuple[tuple[float, ...], ...]:
+        return self.costs.term_bytes, self.costs.slow_bytes
 
     @cached_property
     def table_traffic(self) -> TableTraffic:
-        found = table_traffic(self.costs.tables, self.whole, self.hardware)
-        return found if self.hardware.is_remote else TableTraffic(first_reads=found.first_reads)
-
-    @cached_property
-    def table_wait_seconds(self) -> float:
-        """For how long a unit waits for its tiles of gains, even if nobody else is being served."""
-        (asked, fetched, _), hardware = self.table_traffic, self.hardware
-        calls = (asked.pieces + 2 * fetched.pieces) * hardware.piece_seconds
-        return calls + fetched.pieces * hardware.network_latency + fetched.nbytes / hardware.link
+        return table_traffic(self.costs.tables, self.whole, self.hardware)
 
     @cached_property
     def fills_cache(self) -> bool:
@@ -217,26 +213,31 @@ class Workload:
     def pull_costs(self, shards: list[int]) -> Callable[[int], tuple[float, ...]]:
         """Return `_pull_cost` by its unit. It is remembered, as many hosts ask the same."""
         facets = self.shards.facets
-        mains = tuple(each for each in shards if each < facets and self.costs.has_uneven_sums)
-        return self._pull_costs(tuple(each // facets for each in shards), mains)
+        mains = [each for each in shards if each < facets]
+        sums = (sum(own[each] for each in mains if own) for own in self._sums_bytes)
+        return self._pull_costs(tuple(each // facets for each in shards), *sums)
 
     @cached_property
     def _pull_costs(self) -> Callable[..., Callable[[int], tuple[float, ...]]]:
-        return cache(lambda layers, mains: cache(partial(self._pull_cost, Counter(layers), mains)))
+        return cache(lambda layers, *sums: cache(partial(self._pull_cost, Counter(layers), *sums)))
 
     def _pull_cost(
-        self, layers: Counter[int], mains: tuple[int, ...], unit: int
+        self, layers: Counter[int], term_bytes: float, slow_bytes: float, unit: int
     ) -> tuple[float, ...]:
         """Return the bytes, and the seconds of calls and of FFTs, for shards to take a unit."""
         work, size, calls, shares = self.units[unit], 0.0, 0.0, 0.0
-        sums = float(self.sums_bytes(work)[list(mains) or [0] * layers[0]].sum())
+        sums = work.size * term_bytes + slow_bytes
         for layer, count in layers.items():
             share = bool(layer) / work.sub_bands if work.sub_bands else 1.0  # of the image
             pulled = count * share * work.image_bytes + (not layer) * sums
             size, calls = size + pulled, calls + self.exchange_seconds(pulled)
             shares += count * share
-        calls += sums * self.hardware.adding_cost * ("gains" in self.step.makes)
+        calls += sums * self._adding_cost
         return size, calls, shares * self.fold_seconds_of_unit * ("image" in self.step.makes)
+
+    @cached_property
+    def _adding_cost(self) -> float:
+        return self.hardware.adding_cost * ("gains" in self.step.makes)
 
     def saved_cleaning_seconds(self, seconds: float) -> float:
         """Return how much of so many seconds of a facet's finishing would outlast a fault."""

@@ -8,17 +8,15 @@ Reading and sending are left out. The last line is JSON.
 
 import argparse
 import json
-import pickle
 from collections import Counter
-from collections.abc import Callable
 from functools import cache, partial
 from pathlib import Path
-from typing import TypeVar
 
 from threadpoolctl import threadpool_limits
 
 from benchmarks import stages
 from benchmarks.rehearsal.hardware import Hardware
+from benchmarks.rehearsal.keeping import kept
 from benchmarks.rehearsal.observation import SimulatedTable, admit
 from benchmarks.rehearsal.workload import stage_of
 from benchmarks.true_pass.steps import DrawnUnit, draw_units, passes_of
@@ -26,13 +24,11 @@ from benchmarks.true_pass.units import PassCost, cost_of_pass
 from skyfacet.cli.parsing import settings
 from skyfacet.planning import Plan
 from skyfacet.simulate.presets import TRUE_DUMPS
-from skyfacet.state.records import SimulationSpec, Step, encode
-from skyfacet.store import checksum, write
+from skyfacet.state.records import SimulationSpec, Step
+from skyfacet.store import write
 from skyfacet.store.memory import MemoryStore
 from skyfacet.system.machine import usable_cores
 from skyfacet.transform import _native
-
-T = TypeVar("T")
 
 TRUE_CLUSTER = Hardware(500, 8, 64)
 
@@ -51,16 +47,6 @@ def parse() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def kept(folder: Path | None, name: str, make: Callable[[], T]) -> T:
-    """Return what takes minutes to make, from the folder if an earlier run has left it there."""
-    if not folder:
-        return make()
-    if not (path := folder / f"{name}.pickle").exists():
-        folder.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(pickle.dumps(make()))
-    return pickle.loads(path.read_bytes())
-
-
 def print_cost(kind: str, steps: int, reads: float, cost: PassCost) -> None:
     print(f"\n{kind}: {steps} in the run, over {reads:.2f} times the data")
     print(f"  {'':22}{'ns':>7}{'roofline':>10}")
@@ -74,8 +60,8 @@ def main(arguments: argparse.Namespace) -> None:
     options = {"dumps": TRUE_DUMPS} | settings(arguments.set)
     recipe, cluster = SimulationSpec("karoo", arguments.seed, options), TRUE_CLUSTER
     table, keep = cache(partial(SimulatedTable, recipe)), partial(kept, arguments.keep)
-    name = f"selfcal-{checksum(encode((recipe, cluster.nodes, cluster.cores, cluster.caps)))}"
-    submission = keep(name, lambda: admit("selfcal", table(), cluster)).submission
+    request = recipe, cluster.nodes, cluster.cores, cluster.caps
+    submission = keep("selfcal", request, lambda: admit("selfcal", table(), cluster)).submission
     store, rate = MemoryStore(), stages.peak_rate(_native.instruction_sets()[-1])
     for ref, document in submission.documents.items():
         write(store, ref.key, document)
@@ -98,8 +84,8 @@ def main(arguments: argparse.Namespace) -> None:
     for kind in arguments.only or last:
         step, plan = last[kind]
         if step.plan not in drawn:
-            name = f"units-{arguments.units}-{step.plan.checksum}"
-            drawn[step.plan] = keep(name, partial(draw, step, plan))
+            inputs = arguments.units, step.plan.checksum
+            drawn[step.plan] = keep("units", inputs, partial(draw, step, plan))
         costs[kind] = cost_of_pass(step, plan, store, drawn[step.plan], arguments.cores, rate)
         print_cost(kind, steps[kind], reads[kind], costs[kind])
     whole = sum(reads[kind] * cost.spent.total() for kind, cost in costs.items())
