@@ -175,3 +175,21 @@ def test_a_sky_may_be_empty_or_reach_far_beyond_the_field(places):
     for square in Cells(points, ImageGeometry(400, 1e-4)).squares((-1, 1), wanted):
         assert np.isfinite(square).all()
         assert square.any() == bool(places)
+
+
+@pytest.mark.parametrize("channels", [9, 300, LONG])
+def test_processors_with_fused_products_round_an_effect_alike(channels):
+    """The taps magnify a rounding, and an export may run on another processor than the run did."""
+    found = []
+    for name in _native.instruction_sets()[1:]:
+        _native.use_instruction_set(name)
+        found.append(Scene(channels, 10, points=3000).effect(np.s_[::5]))
+    assert all(np.array_equal(each, found[-1]) for each in found)
+
+
+def test_points_that_share_their_pixels_add_up():
+    scene, wanted = Scene(2, 10, points=7), np.array([(12, 3, -2, 5, -1)], np.int32)
+    places, spectra = scene.points
+    crowd = Points(places.repeat(50, axis=0), spectra.repeat(50, axis=0) / 50)
+    [one], [many] = (Cells(e, scene.image).squares((-1, 1), wanted) for e in (scene.points, crowd))
+    assert error_of(many, one) < 1e-5

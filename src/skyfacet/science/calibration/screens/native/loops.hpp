@@ -68,22 +68,26 @@ struct Shifted {
 // The same for every step of a segment of a long ray. Its taps along the ray are the steps about it.
 class ShiftedSteps {
  public:
-  ShiftedSteps(const Job& job, const Tower& tower, const Segment& segment, Vectors& scratch)
-      : job(job), ray(job.rays[segment.row]), first(segment.first) {
-    const Frame& frame = job.frames[ray.frame];
-    const int count = segment.stop - first + frame.taps - 1, start = ray.first + first - frame.taps / 2;
-    lines = (Part*)scratch.at_least(2 * (frame.cells[0] + LANES));
-    for (int done = 0; done < count; done += LANES) {
-      const int step = start + done;
-      const Interpolation across(job.kernels, [&](int lane) INLINE_LAMBDA { return ray.drift * (step + lane); });
-      const Interpolation up(job.kernels, [&](int lane) INLINE_LAMBDA { return ray.rise * (step + lane); });
-      for (int lane = 0; lane < std::min(LANES, count - done); ++lane) {
-        const Index corner = (step + lane - tower.first[0]) * 2 * tower.stride + across.below[lane] - BEFORE - tower.first[1];
-        const Single* const* planes = tower.planes.data() + up.below[lane] - 1 - tower.first[2];
-        const float x = (step + lane) * ray.step - job.centre;
-        const auto row = gathered(planes, corner, tower.stride, [&](int k) INLINE_LAMBDA { return up.weight(k, lane); }, x);
-        lines[done + lane] = at_taps(row[0], row[1], [&](int k) INLINE_LAMBDA { return across.weight(k, lane); });
-      }
+  ShiftedSteps(const Job& job, const Segment& segment, Part* lines)
+      : job(job), ray(job.rays[segment.row]), first(segment.first), lines(lines),
+        start(ray.first + first - job.frames[ray.frame].taps / 2), stop(start + segment.stop - first + job.frames[ray.frame].taps - 1) {}
+
+  // Finds the lines of those that it has among LANES steps.
+  void gather(const Tower& tower, int step) const {
+    const int low = std::max(start - step, 0), high = std::min(stop - step, LANES);
+    if (low >= high) return;
+    const Interpolation across(job.kernels, [&](int lane) INLINE_LAMBDA { return ray.drift * (step + lane); });
+    const Interpolation up(job.kernels, [&](int lane) INLINE_LAMBDA { return ray.rise * (step + lane); });
+    alignas(64) float x[LANES];
+#pragma omp simd
+    for (int lane = 0; lane < LANES; ++lane) x[lane] = (step + lane) * ray.step - job.centre;
+    const Index stride = tower.stride, origin = (step - tower.first[0]) * 2 * stride - BEFORE - tower.first[1];
+    const Single* const* const bottom = tower.planes.data() - 1 - tower.first[2];
+    Part* const to = lines + step - start;
+    for (int lane = low; lane < high; ++lane) {
+      const Index corner = origin + 2 * lane * stride + across.below[lane];
+      const auto row = gathered(bottom + up.below[lane], corner, stride, [&](int k) INLINE_LAMBDA { return up.weight(k, lane); }, x[lane]);
+      to[lane].set(at_taps(row[0], row[1], [&](int k) INLINE_LAMBDA { return across.weight(k, lane); }));
     }
   }
 
@@ -106,8 +110,25 @@ class ShiftedSteps {
   const Job& job;
   const Ray& ray;
   const int first;
-  Part* lines;
+  Part* const lines;
+  const int start, stop;  // the steps that its taps reach
 };
+
+// Calls `visit` with each segment of a slanted frame, and its steps. Neighbouring rays read much the
+// same cells, but one reads more than a cache holds. So several go through the tower abreast.
+template <typename Visit>
+ALWAYS_INLINE void with_steps(const Job& job, const Tower& tower, const Segment* segments, Index count, Visit visit) {
+  constexpr int ABREAST = 16;
+  const int length = job.frames[segments->tower[0]].cells[0];
+  Vectors scratch;
+  Part* const lines = (Part*)scratch.at_least(2 * ABREAST * length);
+  for (const Segment *first = segments, *end = segments + count; first < end; first += ABREAST) {
+    const int some = std::min<Index>(ABREAST, end - first);
+    for (int step = tower.first[0]; step < tower.first[0] + length; step += LANES)
+      for (int i = 0; i < some; ++i) ShiftedSteps(job, first[i], lines + i * length).gather(tower, step);
+    for (int i = 0; i < some; ++i) visit(first[i], ShiftedSteps(job, first[i], lines + i * length));
+  }
+}
 
 constexpr float CONJUGATING[LANES] = {1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1};
 
@@ -132,30 +153,35 @@ void predict_steps(const Job& job, const ShiftedSteps& sky, const Segment& segme
   for (int point = segment.first; point < segment.stop; point += BLOCK) {
     const Part* lines = sky.from(point);
     const float share = sky.share(point);
-    Part sums[BLOCK] = {};
-    for (int a = 0; a < count; ++a) {
-      Part tap = taps[a][0];
-      tap.add(taps[a][1], share);
-      const Part* own = squares::opaque(lines + a);
+    Vector found;
+#pragma GCC unroll 1
+    for (int some = 0; some < PIECES; ++some, lines += PAIRS)  // as many steps as there are registers for their sums
+      found.pieces[some] = sum_over_pieces([&](int piece) INLINE_LAMBDA {
+        Complex<Register> sums[PAIRS] = {};
+        for (int a = 0; a < count; ++a) {
+          Complex<Register> tap = piece_of(taps[a][0], piece);
+          tap.add(piece_of(taps[a][1], piece), share);
+          const Part* own = squares::opaque(lines + a);
 #pragma GCC unroll 8
-      for (int i = 0; i < BLOCK; ++i) sums[i].add(own[i], tap.real, tap.imaginary);
-    }
-    Vector pairs[BLOCK];
+          for (int i = 0; i < PAIRS; ++i) sums[i].add(piece_of(own[i], piece), tap.real, tap.imaginary);
+        }
+        Register pairs[PAIRS];
 #pragma GCC unroll 8
-    for (int i = 0; i < BLOCK; ++i) pairs[i] = folded<1>(sums[i].real, sums[i].imaginary);
-    at(ray.values + point) = sky.turned(point, sums_of_pairs(pairs));
+        for (int i = 0; i < PAIRS; ++i) pairs[i] = folded<1>(sums[i].real, sums[i].imaginary);
+        return sums_of_pairs(pairs);
+      });
+    at(ray.values + point) = sky.turned(point, found);
   }
 }
 
 void predict(const Job& job, const Tower& tower, const Segment* segments, Index count) {
   RowTaps fitting(job, job.frames[segments->tower[0]]);
-  Vectors scratch;
-  for (const Segment* each = segments; each < segments + count; ++each) {
-    Lines taps;
-    fitting.make(each->row, taps);
-    if (each->tower[0]) predict_steps(job, ShiftedSteps(job, tower, *each, scratch), *each, taps);
-    else predict_points(job, tower, *each, taps);
-  }
+  Lines taps;
+  if (segments->tower[0])
+    return with_steps(job, tower, segments, count, [&](const Segment& segment, const ShiftedSteps& sky) INLINE_LAMBDA {
+      fitting.make(segment.row, taps), predict_steps(job, sky, segment, taps);
+    });
+  for (const Segment* each = segments; each < segments + count; ++each) fitting.make(each->row, taps), predict_points(job, tower, *each, taps);
 }
 
 void correlate_points(const Job& job, const Tower& tower, const Segment& segment, Lines& by_tap) {
@@ -179,10 +205,10 @@ void correlate_steps(const Job& job, const ShiftedSteps& sky, const Segment& seg
     const float share = sky.share(point);
     for (int a = 0; a < count; ++a) {
       const Part* own = squares::opaque(sky.from(point) + a);
-      Part sums[4] = {};
+      Part sums[2] = {};
 #pragma GCC unroll 8
-      for (int i = 0; i < BLOCK; ++i) sums[i % 4].add(own[i], values[2 * i], values[2 * i + 1]);
-      const Part sum = (sums[0] + sums[1]) + (sums[2] + sums[3]);
+      for (int i = 0; i < BLOCK; ++i) sums[i % 2].add(own[i], values[2 * i], values[2 * i + 1]);
+      const Part sum = sums[0] + sums[1];
       by_tap[a][0].add(sum, 1 - share), by_tap[a][1].add(sum, share);
     }
   }
@@ -191,14 +217,17 @@ void correlate_steps(const Job& job, const ShiftedSteps& sky, const Segment& seg
 void add_gradients(const Job& job, const Tower& tower, const Segment* segments, Index count) {
   const Frame& frame = job.frames[segments->tower[0]];
   RowTaps fitting(job, frame);
-  Vectors scratch;
-  for (const Segment* each = segments; each < segments + count; ++each) {
-    Lines by_tap;
+  Lines by_tap;
+  const auto add = [&](const Segment& segment, auto correlate) INLINE_LAMBDA {
     for (int a = 0; a <= frame.taps; ++a) by_tap[a][0] = by_tap[a][1] = Part{};
-    if (each->tower[0]) correlate_steps(job, ShiftedSteps(job, tower, *each, scratch), *each, by_tap);
-    else correlate_points(job, tower, *each, by_tap);
-    fitting.add_gradients(each->row, by_tap);
-  }
+    correlate(), fitting.add_gradients(segment.row, by_tap);
+  };
+  if (segments->tower[0])
+    return with_steps(job, tower, segments, count, [&](const Segment& segment, const ShiftedSteps& sky) INLINE_LAMBDA {
+      add(segment, [&]() INLINE_LAMBDA { correlate_steps(job, sky, segment, by_tap); });
+    });
+  for (const Segment* each = segments; each < segments + count; ++each)
+    add(*each, [&]() INLINE_LAMBDA { correlate_points(job, tower, *each, by_tap); });
 }
 
 // For each channel of a ray, the first value that it reaches and its offset from the middle of those.
@@ -240,10 +269,17 @@ void to_channels(const Job& job, const RowSet& part, Samples out) {
     }
     between.find(job, ray, part.x);
     for (Index first = 0; first < count; first += BLOCK) {
-      Vector products[BLOCK];
+      const Vector sums = at(&between.signs[2 * first]) * Vector::of([&](int some) INLINE_LAMBDA {
+        return sum_over_pieces([&](int piece) INLINE_LAMBDA {
+          Register products[PAIRS];
 #pragma GCC unroll 8
-      for (int i = 0; i < BLOCK; ++i) products[i] = between.weights(job, first + i) * at(values + between.firsts[first + i]);
-      const Vector sums = sums_of_pairs(products) * at(&between.signs[2 * first]);
+          for (int i = 0; i < PAIRS; ++i) {
+            const Index channel = first + some * PAIRS + i;
+            products[i] = (between.weights(job, channel) * at(values + between.firsts[channel])).pieces[piece];
+          }
+          return sums_of_pairs(products);
+        });
+      });
       if (first + BLOCK <= count) at(channels + first) += sums;
       else
         for (int i = 0; first + i < count; ++i) channels[first + i] += Single(sums[2 * i], sums[2 * i + 1]);
@@ -252,8 +288,9 @@ void to_channels(const Job& job, const RowSet& part, Samples out) {
 }
 
 void from_channels(const Job& job, const RowSet& part, Samples in) {
-  const Index count = part.x.size(), apart = (count + BLOCK - 1) / BLOCK;
+  const Index count = part.x.size(), apart = count / 32 + 1;
   Between between(count);
+  std::vector<float> signed_values(2 * count);
   for (Index row = part.first; row < part.stop; ++row) {
     const Ray& ray = job.rays[row];
     Single* values = ray.values;
@@ -263,12 +300,13 @@ void from_channels(const Job& job, const RowSet& part, Samples in) {
       continue;
     }
     between.find(job, ray, part.x);
+#pragma omp simd
+    for (Index i = 0; i < 2 * count; ++i) signed_values[i] = ((const float*)channels)[i] * between.signs[i];
     // Neighbouring channels add to the same steps, so they would wait for each other.
     for (Index first = 0; first < apart; ++first)
       for (Index channel = first; channel < count; channel += apart) {
-        const float real = channels[channel].real() * between.signs[2 * channel];
-        const float imaginary = channels[channel].imag() * between.signs[2 * channel + 1];
-        at(values + between.firsts[channel]) += between.weights(job, channel) * Part{all(real), all(imaginary)}.pairs<0>();
+        const Register value = repeated(&signed_values[2 * channel]);
+        at(values + between.firsts[channel]) += between.weights(job, channel) * Vector::of([&](int) INLINE_LAMBDA { return value; });
       }
   }
 }

@@ -57,7 +57,7 @@ FrameSky sorted_sky(const py::object& frame, Packed<float> kernels, Packed<doubl
   sky.points.reset(new SkyPoint[count]);
   for (Index i = 0; i < count; ++i) {
     const auto [along, across] = rates_of(i);
-    SkyPoint point{{along, across, heights[i]}, {fluxes.data()[2 * i], fluxes.data()[2 * i + 1]}, {}, corners[i] % periods[1]};
+    SkyPoint point{{along, across, heights[i]}, {fluxes.data()[2 * i], fluxes.data()[2 * i + 1]}, {}, corners[i] % periods[1], 0};
     const int below[2] = {corners[i] / periods[1] + 1, point.column + 1};
     for (int side = 0; side < 2; ++side) {
       const float offset = 2 * (pixel_of(point.rates[side], periods[side]) - below[side]) - 1;
@@ -67,6 +67,8 @@ FrameSky sorted_sky(const py::object& frame, Packed<float> kernels, Packed<doubl
     }
     sky.points[starts[corners[i]]++] = point;
   }
+  for (int corner = 0, i = 0; i < count; ++corner)
+    for (; i < starts[corner]; ++i) sky.points[i].alike = starts[corner] - i;
   return sky;
 }
 

@@ -11,17 +11,17 @@ using Part = Complex<Register>;
 
 #include "fft.hpp"
 
-constexpr int TOGETHER = WIDTH / 2;
+constexpr int TOGETHER = PAIRS;
 
 typedef double Doubles __attribute__((vector_size(VECTOR_BYTES)));
-typedef int64_t Longs __attribute__((vector_size(VECTOR_BYTES)));
 typedef uint32_t Angles __attribute__((vector_size(VECTOR_BYTES)));  // a turn is 2^32, so they wrap by themselves
 
 // The cosine and the sine of 2 pi turns, as a pair in the place of each double.
 ALWAYS_INLINE Register cosines_and_sines(const Doubles& turns) {
   // After this sum, the lower half of each double is its angle.
   const Angles bits = (Angles)(fraction(turns) + 0x1.8p20);
-  const Angles angles = shuffled(bits, bits, [](int lane) { return lane & ~1; }) - (Angles)(Longs{} + (int64_t(1) << 62));
+  static constexpr uint32_t LAGS[2] = {0, 1 << 30};  // a sine is the cosine of a quarter turn less
+  const Angles angles = shuffled(bits, bits, [](int lane) { return lane & ~1; }) - (Angles)repeated(LAGS);
   const Register signed_angles = __builtin_convertvector((Integers)angles, Register);
   const Register x = float(M_PI / 2) - float(M_PI / 0x1p31) * (Register)((Integers)signed_angles & INT_MAX), square = x * x;
   double term = -1.0 / 39916800.0;  // of the sine's series, from the eleventh power down
@@ -32,27 +32,37 @@ ALWAYS_INLINE Register cosines_and_sines(const Doubles& turns) {
 }
 
 // Adds some points to SUPPORT rows of the image, with the phases of the squares' middles.
-void spread(const SkyPoint* point, const SkyPoint* stop, const Doubles (&middles)[3], std::array<Part*, SUPPORT> rows) {
-  constexpr int RUN = 16;  // points whose values are found first, so that those long chains overlap
-  for (; point < stop; point += RUN) {
-    const int count = std::min<Index>(RUN, stop - point);
-    Register phasors[RUN];
+// Stores are what limits this, so the points that share their pixels are summed in registers.
+void spread(const SkyPoint* points, const SkyPoint* end, const Doubles (&middles)[3], std::array<Part*, SUPPORT> rows) {
+  constexpr int RUN = 32;  // points whose values are found first, so that those long chains overlap
+  for (; points < end; points += RUN) {
+    const int count = std::min<Index>(RUN, end - points);
+    Part values[RUN];
     for (int i = 0; i < count; ++i) {
-      const double* rates = point[i].rates;
-      phasors[i] = cosines_and_sines(middles[0] * rates[0] + middles[1] * rates[1] + middles[2] * rates[2]);
+      __builtin_prefetch(points + i + 2 * RUN), __builtin_prefetch((const char*)(points + i + 2 * RUN) + 64);
+      const double* rates = points[i].rates;
+      const Register phasors = cosines_and_sines(middles[0] * rates[0] + middles[1] * rates[1] + middles[2] * rates[2]);
+      const Register fluxes = repeated(points[i].fluxes);
+      values[i].real = fluxes * shuffled(phasors, phasors, [](int lane) { return lane & ~1; });
+      values[i].imaginary = fluxes * shuffled(phasors, phasors, [](int lane) { return lane | 1; });
     }
-    for (int i = 0; i < count; ++i) {
-      const SkyPoint own = point[i];
-      __builtin_prefetch(point + i + 2 * RUN), __builtin_prefetch((const char*)(point + i + 2 * RUN) + 64);
-      const Register fluxes = (Register)(Longs{} + *(const int64_t*)own.fluxes);
-      const Part value{fluxes * shuffled(phasors[i], phasors[i], [](int lane) { return lane & ~1; }),
-                       fluxes * shuffled(phasors[i], phasors[i], [](int lane) { return lane | 1; })};
+    constexpr int ROWS = VECTOR_BYTES == 64 ? 2 : 1;  // whose pixels the registers hold
+    for (int first = 0, stop; first < count; first = stop) {
+      stop = std::min(count, first + points[first].alike);
 #pragma GCC unroll 4
-      for (int row = 0; row < SUPPORT; ++row) {
-        const Part share = value.times(own.weights[0][row]);
-        Part* const pixels = opaque(rows[row] + own.column);
-#pragma GCC unroll 4
-        for (int column = 0; column < SUPPORT; ++column) pixels[column].add(share, own.weights[1][column]);
+      for (int row = 0; row < SUPPORT; row += ROWS) {
+        Part sums[ROWS][SUPPORT];
+        const auto each_pixel = [&](auto visit) INLINE_LAMBDA {
+          each_constant<ROWS * SUPPORT>([&](auto i) INLINE_LAMBDA { visit(i / SUPPORT, i % SUPPORT); });
+        };
+        Part* const pixels[2] = {rows[row] + points[first].column, rows[row + ROWS - 1] + points[first].column};
+        each_pixel([&](int a, int b) INLINE_LAMBDA { sums[a][b].set(pixels[a][b]); });
+        int i = first;
+        do {
+          const auto& weights = points[i].weights;
+          each_pixel([&](int a, int b) INLINE_LAMBDA { sums[a][b].add(values[i].times(weights[0][row + a]), weights[1][b]); });
+        } while (++i < stop);
+        each_pixel([&](int a, int b) INLINE_LAMBDA { pixels[a][b].set(sums[a][b]); });
       }
     }
   }
@@ -91,12 +101,14 @@ void transform_along(const FrameSky& sky, Part* column, Part* line) {
   const FrameSky::Axis& axis = sky.axes[0];
   const int stride = 2 * sky.axes[1].factors.size() / WIDTH, rows = sky.rows();
   std::fill(line, line + sky.first_row, Part{});
-  for (int row = 0; row < rows; ++row) line[sky.first_row + row] = column[row * stride];
+  for (int row = 0; row < rows; ++row) line[sky.first_row + row].set(column[row * stride]);
   std::fill(line + sky.first_row + rows, line + axis.fft->size, Part{});
   transform(*axis.fft, line);
   for (size_t row = 0; row < axis.factors.size(); ++row) {
     const Part values = line[axis.positions[row]].times(axis.factors[row]);
-    column[row * stride] = {values.pairs<0>(), values.pairs<1>()};
+    column[row * stride].set({values.pairs<0>(), values.pairs<1>()});
+    // The next column has left the caches.
+    __builtin_prefetch(&column[row * stride + 1].real, 1, 2), __builtin_prefetch(&column[row * stride + 1].imaginary, 1, 2);
   }
 }
 

@@ -18,13 +18,14 @@ ALWAYS_INLINE void mix_along(const Lines& in, int inputs, const Single* matrix, 
 // Replaces each line by the sum of its lanes times the `columns`.
 template <int Inputs>
 ALWAYS_INLINE void mix_across(Lines& lines, int count, const Part (&columns)[Inputs]) {
-  for (int first = 0; first < count; first += 2) {
-    Part sums[4] = {};
-    const float* values = (const float*)lines[first];
+  constexpr int TOGETHER = PIECES == 1 ? 4 : 2;  // lines, counting both frequencies
+  for (int first = 0; first < 2 * count; first += TOGETHER) {
+    Part sums[TOGETHER] = {}, *const own = &lines[0][0] + first;
     for (int k = 0; k < Inputs; ++k)
 #pragma GCC unroll 4
-      for (int i = 0; i < 4; ++i) sums[i].add(columns[k], values[2 * LANES * i + k], values[2 * LANES * i + LANES + k]);
-    std::copy_n(sums, 4, &lines[first][0]);
+      for (int i = 0; i < TOGETHER; ++i) sums[i].add(columns[k], own[i].real[k], own[i].imaginary[k]);
+#pragma GCC unroll 4
+    for (int i = 0; i < TOGETHER; ++i) own[i].set(sums[i]);
   }
 }
 

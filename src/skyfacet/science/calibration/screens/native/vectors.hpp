@@ -122,6 +122,8 @@ struct alignas(VECTOR_BYTES) Complex {
   ALWAYS_INLINE Complex times(float factor) const { return {real * factor, imaginary * factor}; }
   ALWAYS_INLINE Complex times(float cosine, float sine) const { return *this * Complex{cosine - Values{}, sine - Values{}}; }
 
+  // GCC would copy the whole through memory, in parts of registers.
+  ALWAYS_INLINE void set(const Complex& a) { real = a.real, imaginary = a.imaginary; }
   ALWAYS_INLINE void add(const Complex& a, float factor) { real += a.real * factor, imaginary += a.imaginary * factor; }
   template <typename Real>
   ALWAYS_INLINE void add(const Complex& a, const Real& b_real, const Real& b_imaginary) {
@@ -145,6 +147,8 @@ struct alignas(VECTOR_BYTES) Complex {
 
 using Part = Complex<Vector>;
 
+ALWAYS_INLINE Complex<Register> piece_of(const Part& part, int piece) { return {part.real.pieces[piece], part.imaginary.pieces[piece]}; }
+
 // Swaps the odd blocks of `Block` lanes in `a` with the even ones in `b`.
 template <int Block, typename Values>
 ALWAYS_INLINE void trade(Values& a, Values& b) {
@@ -162,15 +166,32 @@ ALWAYS_INLINE void transpose(Register (&rows)[WIDTH]) {
 }
 
 template <int Block>
-ALWAYS_INLINE Vector folded(Vector a, Vector b) {
+ALWAYS_INLINE Register folded(Register a, Register b) {
   trade<Block>(a, b);
   return a + b;
 }
 
-// The sums of the (real, imaginary) pairs in each of eight vectors, as eight pairs.
-ALWAYS_INLINE Vector sums_of_pairs(const Vector (&v)[8]) {
-  return folded<8>(folded<4>(folded<2>(v[0], v[1]), folded<2>(v[2], v[3])),
-                   folded<4>(folded<2>(v[4], v[5]), folded<2>(v[6], v[7])));
+constexpr int PAIRS = WIDTH / 2;  // in a register
+
+// The sums of the (real, imaginary) pairs in each of some registers, as the pairs of one.
+template <int Count = PAIRS>
+ALWAYS_INLINE Register sums_of_pairs(const Register* values) {
+  if constexpr (Count == 1) return *values;
+  else return folded<Count>(sums_of_pairs<Count / 2>(values), sums_of_pairs<Count / 2>(values + Count / 2));
+}
+
+// Adds such sums, one for each piece of some vectors. The order is that within the widest register,
+// so that processors with different registers round alike.
+template <int Count = PIECES, typename Piece>
+ALWAYS_INLINE Register sum_over_pieces(Piece sums_of, int first = 0) {
+  if constexpr (Count == 1) return sums_of(first);
+  else return sum_over_pieces<Count / 2>(sums_of, first) + sum_over_pieces<Count / 2>(sums_of, first + Count / 2);
+}
+
+// One pair, in every place of a register.
+ALWAYS_INLINE Register repeated(const void* pair) {
+  typedef int64_t Longs __attribute__((vector_size(VECTOR_BYTES)));
+  return (Register)(Longs{} + *(const int64_t*)pair);
 }
 
 ALWAYS_INLINE float sum_lanes(const Vector& values) {
