@@ -5,7 +5,6 @@ from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import replace
 from functools import lru_cache
-from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,11 +25,13 @@ from skyfacet.science.calibration.gains.gain_table import (
 )
 from skyfacet.science.calibration.gains.referring import referred
 from skyfacet.science.calibration.gains.regional import RegionalGains
+from skyfacet.science.calibration.screens.modes import MODES
 from skyfacet.science.calibration.screens.table import ScreenTable, tile_cache_bytes
 from skyfacet.science.calibration.solving.centring import gains_for_shifted_model
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.chunks.sources import WholeSource
 from skyfacet.state.chunks.window_times import as_recorded
+from skyfacet.state.gain_tiles import TileOrder
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
 from skyfacet.store import Store, read_shared
@@ -171,23 +172,26 @@ def open_gains(
     if chain:
         row_bytes = len(intervals.antennas) * _written_dtype(chain).itemsize
         refs, room = refs[:-1], tile_cache_bytes(intervals) if chain.screen else CHAIN_CACHE_BYTES
-    starts = [0, *accumulate(tile.size // row_bytes for tile in refs)]
+    order = TileOrder(store, refs, row_bytes, room)
 
-    @lru_cache(room // refs[0].size)
+    @lru_cache(order.kept)
     def tile(index: int) -> NDArray[np.void]:
+        order.before_reading(index)
         return read_tile(store, stored, index)
 
     def row(interval: int) -> NDArray[np.void]:
-        index = bisect_right(starts, interval) - 1
-        return tile(index)[interval - starts[index]]
+        index = bisect_right(order.starts, interval) - 1
+        return tile(index)[interval - order.starts[index]]
 
     if not chain:
         return GainTable(intervals, row)
     bandpass = read_tile(store, stored, len(refs))
     directions = chain.directions_for(data) if data else chain.directions
     bins = BandpassBins(stored.solving.bins)
-    screens = _open_screens(store, stored, chain, data)
-    return ChainTable(intervals, row, bins, bandpass, directions, chain.levels, screens)
+    screens, of_screens = _open_screens(store, stored, chain, data)
+    table = ChainTable(intervals, row, bins, bandpass, directions, chain.levels, screens)
+    table.readers = [each.expect for each in (order, of_screens) if each and each.is_reread]
+    return table
 
 
 def open_uploaded_gains(store: Store, upload: StoredImage, divisors: list[int]) -> RegionalGains:
@@ -212,10 +216,17 @@ def open_uploaded_gains(store: Store, upload: StoredImage, divisors: list[int]) 
 
 def _open_screens(
     store: Store, stored: StoredGains, chain: Chain, data: Pointing | None
-) -> ScreenTable | None:
+) -> tuple[ScreenTable, TileOrder] | tuple[None, None]:
     """Their sky, like the directions', is known in only one Stokes parameter."""
     if not chain.screen or (data and chain.stokes not in (None, data.stokes)):
-        return None
-    refs, intervals = stored.screen_tiles, stored.solving.intervals
-    sizes = [each.size for each in refs]
-    return ScreenTable(chain, intervals, lambda index: read_shared(store, refs[index]), sizes, data)
+        return None, None
+    refs, intervals, first = stored.screen_tiles, stored.solving.intervals, chain.screen.sky_tiles
+    row_bytes = 4 * MODES * len(intervals.antennas)
+    order = TileOrder(store, refs[first:], row_bytes, tile_cache_bytes(intervals))
+
+    def read(index: int) -> memoryview:
+        if index >= first:
+            order.before_reading(index - first)
+        return read_shared(store, refs[index])
+
+    return ScreenTable(chain, intervals, read, [each.size for each in refs], data), order

@@ -327,6 +327,15 @@ def read_shared(store: Store, ref: Ref) -> memoryview:
     return read(store, ref) if found is None else found
 
 
+def expect_shared(store: Store, refs: Sequence[Ref]) -> None:
+    """Say that `read_shared` will soon be asked for these objects, and then over and over.
+
+    A gridder's store may `begin_shared` reads, and keep the objects on its node's disk.
+    """
+    if begin := getattr(store, "begin_shared", None):
+        begin(refs)
+
+
 def read_ranges(
     store: Store, key: str, start: int, ranges: Sequence[tuple[int, str]]
 ) -> list[memoryview]:

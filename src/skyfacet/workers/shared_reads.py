@@ -6,6 +6,9 @@ A node's facet worker puts the pieces together once, for all of that node.
 
 This only saves time. The reader checks what it gets, and after any failure or delay asks the store
 itself, so every error is still its own finding. See journal/shared-reads.md.
+
+A table that outgrows a gridder's memory is read over and over. Its tiles are named before they are
+needed, so they come while the core computes, and are kept on the node's disk for later units.
 """
 
 import logging
@@ -13,9 +16,9 @@ import threading
 import time
 import zlib
 from collections.abc import Callable, Hashable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import FIRST_COMPLETED, Executor, Future, wait
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Protocol, cast
 
@@ -23,8 +26,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet import runtime
+from skyfacet.errors import SkyfacetError
 from skyfacet.operations.base import Job
-from skyfacet.store import Ref, Store, checksum, read_unchecked
+from skyfacet.state.gain_tiles import AHEAD_BYTES
+from skyfacet.store import Ref, Store, checksum, read, read_unchecked
+from skyfacet.store.cache import ChunkCache
 
 log = logging.getLogger(__name__)
 
@@ -141,12 +147,51 @@ class _SharingStore:
     _store: Store
     _job: Job
     _relay: Relay | None  # this process's own
+    _threads: Executor | None  # for the reads that it begins
+    _disk: ChunkCache | None  # the node's
     _has_failed: bool = False  # so that a job waits for silent workers only once
+    _begun: dict[Ref, Future[memoryview | None]] = field(default_factory=dict)  # the oldest first
+    _lock: threading.Lock = field(default_factory=threading.Lock)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._store, name)
 
+    def begin_shared(self, refs: Sequence[Ref]) -> None:
+        """Begin to read as many of these as there is memory for, in place of any earlier ones."""
+        with self._lock:
+            for ref in refs:
+                if self._threads and ref not in self._begun and self._make_room(ref.size, refs):
+                    self._begun[ref] = self._threads.submit(self._by_way_of_disk, ref)
+
     def find_shared(self, ref: Ref) -> memoryview | None:
+        with self._lock:
+            begun = self._begun.pop(ref, None)
+        if not begun:
+            return self._from_peers(ref)
+        return self._by_way_of_disk(ref) if begun.cancel() else begun.result()
+
+    def _make_room(self, size: int, wanted: Sequence[Ref]) -> bool:
+        excess = size + sum(each.size for each in self._begun) - AHEAD_BYTES
+        for ref, begun in list(self._begun.items()):
+            if excess > 0 and ref not in wanted and (begun.cancel() or begun.done()):
+                del self._begun[ref]
+                excess -= ref.size
+        return excess <= 0
+
+    def _by_way_of_disk(self, ref: Ref) -> memoryview | None:
+        """Return a checked object, or None if the reader must find out for itself what fails."""
+        key = f"{ref.key} {self._job.id}"  # since each job reads afresh
+        if self._disk and (found := self._disk.get(key, 0, ref.size, ref.checksum)) is not None:
+            return found.toreadonly()
+        try:
+            found = self._from_peers(ref) or read(self._store, ref)
+        except SkyfacetError:
+            return None
+        if self._disk:
+            self._disk.add(key, 0, found, ref.checksum)
+        return found
+
+    def _from_peers(self, ref: Ref) -> memoryview | None:
         if self._has_failed:
             return None
         arguments = self._job.id, ref, self._job.relays
@@ -167,6 +212,20 @@ class _SharingStore:
         return None
 
 
-def sharing_store(store: Store, job: Job, relay: Relay | None = None) -> Store:
-    """Return the store through which a worker reads a job's inputs, given its `relay` if any."""
-    return cast(Store, _SharingStore(store, job, relay)) if job.relays else store
+def sharing_store(
+    store: Store,
+    job: Job,
+    relay: Relay | None = None,
+    threads: Executor | None = None,
+    disk: ChunkCache | None = None,
+) -> Store:
+    """Return the store through which a worker reads a job's inputs.
+
+    Args:
+        store: The worker's own.
+        job: Whose inputs they are.
+        relay: That of a facet worker.
+        threads: Those on which a gridder reads the objects that it expects.
+        disk: Its node's cache, which keeps those.
+    """
+    return cast(Store, _SharingStore(store, job, relay, threads, disk)) if job.relays else store

@@ -146,4 +146,6 @@ def as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup) 
     if (stored.solving.bins, table.band) != (solving.bins, solving.intervals.bands[0]):
         raise BadInputError("A chain of gains can be refined only with the channels that it has.")
     parts = table.bins, table.bandpass, table.directions, table.levels, table.screens
-    return ChainTable(table.intervals, row, *parts)
+    chain = ChainTable(table.intervals, row, *parts)
+    chain.readers = table.readers
+    return chain

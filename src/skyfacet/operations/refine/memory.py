@@ -31,6 +31,7 @@ from skyfacet.science.calibration.solving.antenna_sums import (
     time_blocks,
 )
 from skyfacet.science.calibration.solving.connections import bits_per_interval
+from skyfacet.state.gain_tiles import AHEAD_BYTES
 from skyfacet.state.gains import CHAIN_CACHE_BYTES
 
 SEARCH_BYTES = 256 * MIB
@@ -97,7 +98,16 @@ class ChainSize(OperationMemory):
         tiles = tile_cache_bytes(self.intervals)
         screened = min(self.chain_bytes, tiles) + min(self._screen_bytes, tiles)
         screened += _sky_bytes(image) + 16 * chunk.samples + _batches_bytes(image, chunk)
-        return block + max(min(self.chain_bytes, CHAIN_CACHE_BYTES), self.screens * screened)
+        kept = max(min(self.chain_bytes, CHAIN_CACHE_BYTES), self.screens * screened)
+        return block + kept + self._rereading_bytes
+
+    @property
+    def _rereading_bytes(self) -> int:
+        """Those for flags and for tiles on their way, if its caches may not hold all the tiles."""
+        room = tile_cache_bytes(self.intervals) if self.screens else CHAIN_CACHE_BYTES
+        largest = max(self.chain_bytes, self.screens * self._screen_bytes)
+        flags = self.intervals.solutions // 8 + 256 * len(self.intervals)
+        return (3 * AHEAD_BYTES + flags) * (2 * largest > room)  # some tiles are half empty
 
 
 @dataclass(frozen=True)

@@ -19,6 +19,9 @@ class Correction:
 
     ACTS_IN_SWEEP: ClassVar[bool] = False
 
+    def expect(self, ahead: Lookahead) -> None:
+        """Take note of the chunks of the unit under way, which may only save time."""
+
     def before_sweep(self, chunk: Chunk) -> Chunk:
         """Apply all that the sweep does not. The chunk keeps its tally and its precision."""
         return chunk

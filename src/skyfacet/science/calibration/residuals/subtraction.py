@@ -144,6 +144,8 @@ class Subtraction:
             return self.residuals(stored, model)
 
         chunk, gains = stored, self.gains or _NO_GAINS
+        if self.ahead:
+            gains.expect(self.ahead)
         if self.doubles and (self.gains or self.rejection or model is not None):
             chunk = stored.as_type(np.complex128)
             model = None if model is None else model.astype(complex, copy=False)

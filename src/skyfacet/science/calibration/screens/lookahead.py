@@ -16,7 +16,7 @@ class Lookahead:
     """The samplings of a unit's chunks, in their order, and the effects that are ready for some."""
 
     def __init__(self, samplings: Sequence[Sampling]) -> None:
-        self._samplings, self._first = samplings, 0
+        self.samplings, self._first = samplings, 0
         self._screen: Screen | None = None
         self._ready: Effects | None = None
 
@@ -30,13 +30,13 @@ class Lookahead:
             screen: Whose effects they are.
             make: Finds them for the first of some samplings, and for as many more as it can hold.
         """
-        later = range(self._first, len(self._samplings))
-        place = next((i for i in later if _are_alike(self._samplings[i], sampling)), None)
+        later = range(self._first, len(self.samplings))
+        place = next((i for i in later if _are_alike(self.samplings[i], sampling)), None)
         if place is None:
             return make([sampling]), 0
         if not self._ready or screen is not self._screen or place >= self._first + len(self._ready):
             self._ready = None  # first, for its memory
-            self._ready, self._screen, self._first = make(self._samplings[place:]), screen, place
+            self._ready, self._screen, self._first = make(self.samplings[place:]), screen, place
         return self._ready, place - self._first
 
 
