@@ -25,4 +25,4 @@ One of that set is still dropped, and named: it has one hand, 20 rows, 40 equal 
 
 **Cost.** In a window of under 64 channels an ingest reads 256 rows for each antenna with small gains, where it read 64. Judging one takes 4 to 45 ms a hand, for 16 to 2,048 channels, and took 2 to 13. They are now read 16 at a time, so the memory no longer grows with their number.
 
-**Not covered.** A dead antenna is kept if the sky that neither way cancels is over a tenth of its amplified noise. That takes several bright sources with fast fringes, or very few channels, and also a single hand or bright polarised flux.
+**Not covered.** A dead antenna is kept if the sky that neither way cancels is over a tenth of its amplified noise. That takes several bright sources with fast fringes, or very few channels, and also a single hand or bright polarised flux. `test_noise_is_told_in_one_hand_beside_several_bright_sources_with_fast_fringes` is expected to fail. Linear prediction of up to eight fringes found only 6 more of the 200 above, at three times the cost.

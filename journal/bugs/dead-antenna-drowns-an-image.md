@@ -45,6 +45,6 @@ It first dropped one remote sound antenna in 60 sets, whose quiet difference was
 
 **Test.** In `tests/uses/test_regional_gains.py`: `test_a_dead_antenna_with_a_few_hundredths_of_the_usual_gain_is_left_out_too` and the four that follow it.
 
-**Cost.** Only an image or a plan whose gains have a suspect downloads anything: usually four chunks or a few more, and at most 256 chunks or about 67 million samples. That was not timed on a large array. Each upload sorts its amplitudes twice more.
+**Cost.** Only an image or a plan whose gains have a suspect downloads anything: usually four chunks or a few more, and at most 256 chunks or about 67 million samples. In 116 chunks of 200 antennas, of which 4 were dead and 60 had scaled electronics, all were judged rightly. The whole command took 9.2 s on a crowded machine, and its run 2.9. No larger array was timed. Each upload sorts its amplitudes twice more.
 
 **Not covered.** A failure that none of those chunks reaches is named but kept. So is one of an antenna whose gains are more often weak in most directions than in all. Gains that are uploaded over HTTP, or by an earlier client, are judged only if their axes list `noisy`.

@@ -188,6 +188,15 @@ def test_noise_is_told_from_any_sky_on_long_baselines(noise, usual_radians, sour
         assert is_noise(own[0], usual[0]) == (noise > 10)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/a-bright-source-hides-a-dead-antenna.md",
+)
+def test_noise_is_told_in_one_hand_beside_several_bright_sources_with_fast_fringes():
+    assert is_noise(bright_rows(1, 25, 3, 3, 16)[0], bright_rows(2, 1, 3, 3, 16)[0])
+
+
 def test_a_view_that_no_sound_row_has_still_shows_that_an_antenna_is_quiet():
     noise = np.random.default_rng(1).normal(size=(3, 100, 16, 2)) @ [1, 1j]
     usual = np.array([500 + noise[1], np.nan * noise[1]])
