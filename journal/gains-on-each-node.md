@@ -22,6 +22,8 @@ The replay misses that a solve reads each tile of screens twice, once for a batc
 | **reading three tiles ahead** | Chosen. A unit's coordinates are known before it begins, so even the first read overlaps the work. |
 | **flags as bits** | Chosen. They are all that a PSF or a delta needs, and take 390 kB. |
 
+Chunks are read past the kernel's page cache. So were tiles at first, which by the rehearsal added 280 s to the disks' 1,650 in the read. They now go through it, where the kernel may drop them at any time.
+
 An entry's name has the object's key, its checksum and the job. Each read is checked against that checksum. So no entry is stale, and a pass that is repeated still finds what the store has lost.
 A read that fails ahead of time is dropped, and the gridder then asks the store itself, so that an error is its own finding. With no cache, or a full one, tiles come from the node's facet worker as before, but ahead.
 

@@ -301,7 +301,7 @@ class _CacheDisk:
         """As with the store, a read takes this long on average, in place of gridding."""
         self._entries: dict[str, bytes] = {}
 
-    def read(self, group: str, name: str, size: int) -> memoryview | None:
+    def read(self, group: str, name: str, size: int, often: bool) -> memoryview | None:
         self._misbehave()
         if (data := self._entries.get(name)) is None:
             return None

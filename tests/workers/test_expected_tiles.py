@@ -1,5 +1,7 @@
 """Tiles of a large table of gains come before they are needed, and once for each node."""
 
+import fcntl
+import os
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -144,3 +146,12 @@ def test_passes_read_a_large_table_ahead_and_its_flags_once_and_are_the_same(mon
             assert [noting.asked[each] for each in tiles] == [1, 1, 1]
         else:
             assert noting.ahead >= {*tiles[1:], *screens[1:]} and len(screens) == 3
+
+
+def test_tiles_are_read_through_the_page_cache_and_chunks_are_not(site, tmp_path, monkeypatch):
+    read_expected(store := gridder(site, tmp_path), site.ref)
+    chunks, flags = ChunkCache(CacheFolder(tmp_path, None), 1), []
+    chunks.add("chunk", 0, memoryview(DATA), site.ref.checksum)
+    monkeypatch.setattr(fcntl, "fcntl", lambda *arguments: flags.append(arguments[-1]))
+    assert read_expected(store, site.ref) == chunks.get("chunk", 0, len(DATA), site.ref.checksum)
+    assert flags == [0, os.O_DIRECT]

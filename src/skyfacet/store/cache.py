@@ -66,8 +66,11 @@ class CacheDisk(Protocol):
     A call may take any time, raise `OSError` or give wrong bytes.
     """
 
-    def read(self, group: str, name: str, size: int) -> memoryview | None:
-        """Return up to `size` bytes of an entry, or None if there is no such entry."""
+    def read(self, group: str, name: str, size: int, often: bool) -> memoryview | None:
+        """Return up to `size` bytes of an entry, or None if there is no such entry.
+
+        One that is read `often` may stay in the kernel's page cache, which chunks would only flush.
+        """
 
     def write(self, group: str, name: str, data: memoryview) -> bool:
         """Add or replace an entry if there is room for it, and return whether there was."""
@@ -88,11 +91,13 @@ class ChunkCache:
         self._disk = disk
         self._reads, self._writes = _TimedRequests(threads), _TimedRequests(threads)
 
-    def get(self, key: str, start: int, size: int, expected: str) -> memoryview | None:
+    def get(
+        self, key: str, start: int, size: int, expected: str, often: bool = False
+    ) -> memoryview | None:
         """Return a range of an object, if it is here and has the expected checksum."""
 
         def read() -> memoryview | None:
-            data = self._disk.read(*_cache_entry_name(key, start, expected), size)
+            data = self._disk.read(*_cache_entry_name(key, start, expected), size, often)
             return data if data is not None and checksum(data) == expected else None
 
         return self._reads.run(read, size)
@@ -209,9 +214,9 @@ class CacheFolder:
         self._unused, self._unused_lock = Counter[str](), threading.Lock()  # of its lots, by group
         self._lot = _LOT_BYTES if limit is None else min(_LOT_BYTES, limit >> 27 << 20)
 
-    def read(self, group: str, name: str, size: int) -> memoryview | None:
+    def read(self, group: str, name: str, size: int, often: bool) -> memoryview | None:
         try:
-            with _open_directly(self._root / group / name, os.O_RDONLY) as descriptor:
+            with _opened(self._root / group / name, os.O_RDONLY, directly=not often) as descriptor:
                 buffer = _aligned(_whole_blocks(size))
                 count = os.readv(descriptor, [buffer.data])
         except FileNotFoundError:
@@ -231,7 +236,7 @@ class CacheFolder:
             return False
         temporary = path.with_suffix(f".{secrets.token_hex(8)}")
         try:
-            with _open_directly(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL) as descriptor:
+            with _opened(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL) as descriptor:
                 _write_blocks(descriptor, data)
             temporary.replace(path)
         except OSError:
@@ -325,12 +330,12 @@ class CacheFolder:
 
 
 @contextmanager
-def _open_directly(path: Path, flags: int) -> Iterator[int]:
-    """Open a file past the page cache, or through it on a file system that knows no other way."""
+def _opened(path: Path, flags: int, directly: bool = True) -> Iterator[int]:
+    """Open a file, and go `directly` past the page cache if its file system knows how."""
     descriptor = os.open(path, flags, 0o600)
     try:
         with suppress(OSError):
-            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT if directly else 0)
         yield descriptor
     finally:
         os.close(descriptor)

@@ -181,7 +181,7 @@ class _SharingStore:
     def _by_way_of_disk(self, ref: Ref) -> memoryview | None:
         """Return a checked object, or None if the reader must find out for itself what fails."""
         key = f"{ref.key} {self._job.id}"  # since each job reads afresh
-        if self._disk and (found := self._disk.get(key, 0, ref.size, ref.checksum)) is not None:
+        if found := self._disk and self._disk.get(key, 0, ref.size, ref.checksum, often=True):
             return found.toreadonly()
         try:
             found = self._from_peers(ref) or read(self._store, ref)
