@@ -9,6 +9,7 @@ import pytest
 from skyfacet.data.chunks import PLACE
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.selection import EVERYTHING, Selection
+from skyfacet.operations.refine.memory import ChainSize, RefiningMemory
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.state import gains
 from skyfacet.upgrades import migration
@@ -66,19 +67,32 @@ def test_an_observation_that_joins_files_is_judged_window_by_window(late, is_cov
     assert gains.covers(solving, source, Selection(windows=(0,)))
 
 
-@pytest.mark.parametrize(
-    "count",
-    [
-        100,
-        pytest.param(
-            150,
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bugs/bins-cross-the-edges-of-many-windows.md"
-            ),
-        ),
-    ],
-)
-def test_no_bin_of_a_bandpass_crosses_a_windows_edge(count):
+def in_windows(count: int) -> GainSolveSetup:
     contents = observed((0, 10), *(LOW + 4e6 * np.arange(count)).tolist())
-    solving = GainSolveSetup.of(Calibration(), [contents], EVERYTHING)
+    return GainSolveSetup.of(Calibration(), [contents], EVERYTHING)
+
+
+@pytest.mark.parametrize("count", [100, 128, 150, 1000])
+def test_no_bin_of_a_bandpass_crosses_a_windows_edge(count):
+    solving = in_windows(count)
     assert all(high - low <= 1e6 for window in solving.bins for low, high in window)
+    assert [len(window) for window in solving.bins] == [2] * count
+
+
+def test_a_chain_that_took_many_windows_as_one_can_still_be_refined():
+    solving = in_windows(150)
+    earlier = replace(solving, bins=(sum(solving.bins, ()),))
+    for each in earlier, replace(earlier, windows=()):
+        assert solving.going_on_from(each).bins == earlier.bins
+        assert in_windows(151).going_on_from(each) == in_windows(151)
+
+
+@pytest.mark.parametrize("start", [False, True])
+def test_memory_is_planned_for_the_bins_of_many_windows(start):
+    solving = in_windows(1000)
+    usual, size = (ChainSize.of(solving.intervals, [], bins=e) for e in (0, solving.bin_count))
+    size = ChainSize.of(solving.intervals, [], size) if start else size
+    more = 2 * (2000 - 256)  # gains, of two antennas
+    assert size.table_bytes - usual.table_bytes == 8 * more
+    fitting = [RefiningMemory(each).finishing_bytes() for each in (usual, size)]
+    assert fitting[1] - fitting[0] >= 24 * more

@@ -45,6 +45,7 @@ from skyfacet.operations.refine.memory import ChainSize
 from skyfacet.operations.solve import Solver
 from skyfacet.planning import ExtraPassWork, Plan, WorkerResources
 from skyfacet.science.calibration import (
+    USUAL_BANDPASS_BINS,
     Calibration,
     GainSolveSetup,
 )
@@ -320,8 +321,8 @@ class WorkflowBuilder:
         """Return the dimensions of some gains, if they are a whole chain."""
         if not (stored and stored.chain):
             return None
-        chain = stored.chain
-        return ChainSize(stored.solving.intervals, len(chain.directions), chain.has_screens)
+        chain, bins = stored.chain, max(stored.solving.bin_count, USUAL_BANDPASS_BINS)
+        return ChainSize(stored.solving.intervals, len(chain.directions), chain.has_screens, bins)
 
     def solve_setup(self, calibration: Calibration) -> GainSolveSetup:
         """Return the solution intervals that cover the selected data."""

@@ -88,6 +88,8 @@ def selfcal_workflow(
     legacy = legacy_of(builder, parent, str(first - 1), new) if parent else Legacy({})
     inherited = inherited_gains(builder, parent, str(first - 1)) if parent else None
     setups = (builder.solve_setup(each.calibration) for each in new.cycles)
+    if inherited and inherited.chain:
+        setups = (each.going_on_from(inherited.solving) for each in setups)
     solvings = [replace(each, imaging=new.weighting) for each in setups]
     visibilities = builder.longer * inputs.whole.observation.accepted.visibilities
     is_firm = bool(new.strategy.max_reads) or visibilities > SMALL_OBSERVATION
@@ -303,7 +305,7 @@ def _stages(
             later = new.cycles[number - first :]
             stays = all(each.refined and each.calibration.bands == 1 for each in later)
             refinement = wanted if stays else replace(wanted, search=False, screens=False)
-            size = ChainSize.of(intervals, [refinement], known)
+            size = ChainSize.of(intervals, [refinement], known, solving.bin_count)
             chain = max(chain or size, size, key=lambda each: each.table_bytes)
             solver = builder.solver(solving)
             refiner = replace(solver, refinement=refinement, table_bytes=size.table_bytes)

@@ -44,6 +44,7 @@ def solve_workflow(builder: WorkflowBuilder, new: NewSolve) -> Calibrate:
     solving = builder.solve_setup(new.calibration)
     solving = replace(solving, tied_band=tied_band(builder, new, model))
     found = gains_for(builder, new, model)
+    solving = solving.going_on_from(found.solving) if found and found.chain else solving
     band = solving.intervals.bands[0][0], solving.intervals.bands[-1][1]
     outside = () if found and found.chain else sources_beside_model(builder, new.model, band)
     if model.listed and new.refinements and found and found.chain and found.chain.has_screens:
@@ -54,7 +55,7 @@ def solve_workflow(builder: WorkflowBuilder, new: NewSolve) -> Calibrate:
     duties = duties.needing(SolvingMemory(solving.intervals), correcting, known)
     solver, refiners = builder.solver(solving), []
     if new.refinements:
-        size = ChainSize.of(solving.intervals, new.refinements, known)
+        size = ChainSize.of(solving.intervals, new.refinements, known, solving.bin_count)
         size = replace(size, directions=size.directions + len(outside))
         duties = replace(duties, refining=True)
         refining = RefiningMemory(size, counts_baselines=bool(new.calibration.min_baselines))

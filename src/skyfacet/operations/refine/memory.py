@@ -12,8 +12,8 @@ from skyfacet.operations.refine.dealing import MOST_HANDED_OVER, may_be_handed_o
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration import (
-    MAX_BANDPASS_BINS,
     MAX_OUTSIDE,
+    USUAL_BANDPASS_BINS,
     Refinement,
     SolutionIntervals,
 )
@@ -58,6 +58,7 @@ class ChainSize(OperationMemory):
     intervals: SolutionIntervals
     directions: int  # the most that it may come to have, inside and outside the image
     screens: bool = False  # whether it may come to have any
+    bins: int = USUAL_BANDPASS_BINS  # at least those of its bandpass
 
     @classmethod
     def of(
@@ -65,6 +66,7 @@ class ChainSize(OperationMemory):
         intervals: SolutionIntervals,
         refinements: Iterable[Refinement],
         start: Self | None = None,
+        bins: int = 0,
     ) -> Self:
         """Return the size that a chain can reach by these refinements, from one of size `start`."""
         refinements = list(refinements)
@@ -75,6 +77,7 @@ class ChainSize(OperationMemory):
             intervals,
             (start.directions if start else 0) + inside + regions + bool(searches) * MAX_OUTSIDE,
             bool(start and start.screens) or any(each.screens for each in refinements),
+            max(bins, start.bins if start else USUAL_BANDPASS_BINS),
         )
 
     @property
@@ -89,7 +92,7 @@ class ChainSize(OperationMemory):
     @property
     def chain_bytes(self) -> int:
         """Those without the screens."""
-        bandpass = 8 * MAX_BANDPASS_BINS * len(self.intervals.antennas)
+        bandpass = 8 * self.bins * len(self.intervals.antennas)
         return self.intervals.solutions * chain_dtype(self.directions).itemsize + bandpass
 
     def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
@@ -187,7 +190,7 @@ class RefiningMemory(OperationMemory):
 
     @property
     def _slow_bytes(self) -> int:
-        return 24 * MAX_BANDPASS_BINS * len(self.chain.intervals.antennas)
+        return 24 * self.chain.bins * len(self.chain.intervals.antennas)
 
 
 def _sky_bytes(image: ImageGeometry) -> int:

@@ -23,7 +23,7 @@ Span = tuple[float, float]
 """A range of time or frequency, as its first and its last value, both included."""
 
 MAX_INTERVALS = 2**17
-MAX_BANDPASS_BINS = 256
+USUAL_BANDPASS_BINS = 256  # the most, unless there are over half as many spectral windows
 MAX_DIRECTIONS = 32
 MAX_OUTSIDE = 12  # sources that a search may add to those
 MIN_SCREEN_ANTENNAS = 82  # so that each has a baseline for every mode of its screen's phase
@@ -364,6 +364,21 @@ class GainSolveSetup:
                 solved.append(each.number)
         return self.limited([contents], replace(self.unchecked, windows=tuple(solved)))
 
+    def going_on_from(self, earlier: Self) -> Self:
+        """Return this solve with the bins of a chain that it refines, if only its version differs.
+
+        Earlier releases took 128 windows or more as one.
+        """
+        if len(earlier.bins) != 1 or len(self.bins) < USUAL_BANDPASS_BINS // 2:
+            return self
+        whole = self.bin_ends[0], self.bin_ends[-1]  # which is all that the oldest tables say
+        is_alike = earlier.solved_spans in (self.solved_spans, (whole,))
+        return replace(self, bins=earlier.bins) if is_alike else self
+
+    @property
+    def bin_count(self) -> int:
+        return sum(map(len, self.bins))
+
     @property
     def bin_ends(self) -> tuple[float, ...]:
         """Channels that were solved on, among which are the first and last of each window."""
@@ -457,12 +472,11 @@ def _bandpass_bins(
     windows = [window.frequencies for each in contents for window in each.windows]
     cuts = {bisect_left(channels, min(each)) for each in windows}
     cuts |= {bisect_right(channels, max(each)) for each in windows}
-    if len(cuts) > MAX_BANDPASS_BINS // 2:
-        cuts = {0, len(channels)}
-    bins, spare = [], MAX_BANDPASS_BINS - len(cuts) + 2
+    most = max(USUAL_BANDPASS_BINS, 2 * (len(cuts) - 1))  # so that each may have a slope
+    bins, spare = [], most - len(cuts) + 2
     for first, stop in pairwise(sorted(cuts)):
         count = stop - first
-        if len(channels) > MAX_BANDPASS_BINS:
+        if len(channels) > most:
             count = math.ceil(count * spare / len(channels))
         edges = pairwise(first + (stop - first) * index // count for index in range(count + 1))
         bins.append(tuple((channels[low], channels[high - 1]) for low, high in edges))
