@@ -121,3 +121,12 @@ def test_many_small_sources_share_the_transforms_of_their_box(monkeypatch) -> No
     monkeypatch.setattr(diffuse._Fit, "solve_some", counted)
     assert cleaned(sky, 0 * sky, 3).sum() == pytest.approx(sky.sum(), rel=0.1)
     assert sum(batches) > max(25, 2 * len(batches))
+
+
+@pytest.mark.parametrize("draw", range(5))
+def test_the_fit_begins_from_the_residual_as_the_round_found_it(draw: int) -> None:
+    sky = patch()
+    sky[0, 130, 135] += 40  # too faint to be fitted between pixels, and so cleaned first
+    error = cleaned(sky, 0 * sky, 1, draw=draw) - mix(SPECTRA.in_whole_band, sky)
+    seen = scipy.fft.ifft2(scipy.fft.fft2(error, COVERAGE.shape[1:]) * COVERAGE.mean(axis=0))
+    assert np.abs(seen).max() < 7

@@ -27,21 +27,26 @@ def fast_size(least: float) -> int:
     return 2 * int(scipy.fft.next_fast_len(max(math.ceil(least / 2), 4), real=True))
 
 
-def spectrum_of(pixels: NDArray[np.floating], grid: tuple[int, int]) -> Spectrum:
+def spectrum_of(
+    pixels: NDArray[np.floating], grid: tuple[int, int], out: Spectrum | None = None
+) -> Spectrum:
     """Transform [..., y, x] images, which zeros pad to a `grid` of even height and any width."""
-    pixels = in_rows(pixels)
-    spectrum = np.empty((*pixels.shape[:-2], grid[1], grid[0] // 2 + 1), np.complex64)
+    pixels, shape = in_rows(pixels), (*pixels.shape[:-2], grid[1], grid[0] // 2 + 1)
+    spectrum = np.empty(shape, np.complex64) if out is None else out
     _each_plane(lambda plane: _native.to_spectrum(pixels[plane], spectrum[plane]), spectrum)
     return spectrum
 
 
 def pixels_of(
-    spectrum: NDArray[np.number], shape: tuple[int, ...] | None = None, factor: float = 1.0
+    spectrum: NDArray[np.number],
+    shape: tuple[int, ...] | None = None,
+    factor: float = 1.0,
+    out: NDArray[np.float32] | None = None,
 ) -> NDArray[np.float32]:
     """Undo `spectrum_of`, times a `factor`. A `shape` keeps only so many rows and columns."""
     spectrum = np.ascontiguousarray(spectrum, np.complex64)
     grid = 2 * (spectrum.shape[-1] - 1), spectrum.shape[-2]
-    pixels = np.empty((*spectrum.shape[:-2], *(shape or grid)), np.float32)
+    pixels = np.empty((*spectrum.shape[:-2], *(shape or grid)), np.float32) if out is None else out
     factor /= math.prod(grid)
     _each_plane(lambda plane: _native.to_pixels(spectrum[plane], factor, pixels[plane]), spectrum)
     return pixels
