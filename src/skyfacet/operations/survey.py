@@ -104,7 +104,7 @@ class FacetBoxes:
 
         list(facet.each_plane(read, range(len(planes))))
         residual, residuals = self._residuals[0], self._residuals[1:]
-        terms = self._read_terms(lambda plane: self._read_model(materials.model, plane))
+        terms = self._read_terms(whole.whole, partial(self._read_model, materials.model))
         model = mix(spectra.in_whole_band, terms) if spectra else terms[0]
         self.model, self.terms = model[whole.inner], terms[:, *whole.inner]
         self._scenes: list[BoxImages] = []  # views, which remember what the survey has worked out
@@ -190,7 +190,9 @@ class FacetBoxes:
         spectra, store = self.materials.spectra, self._facet.store
 
         def read(region: Region) -> Pixels:
-            terms = self._read_terms(lambda plane: read_region(store, model.plane(plane), *region))
+            terms = self._read_terms(
+                region, lambda plane, out: read_region(store, model.plane(plane), *region, out=out)
+            )
             if spectra is None:
                 return terms[0]
             return mix(spectra.in_whole_band if band is None else spectra.in_bands[band], terms)
@@ -201,7 +203,7 @@ class FacetBoxes:
     def read_with_margin(self, image: StoredImage | None) -> Pixels:
         """Read the whole band of another image in this facet and its margin, without caching it."""
         if image is None:
-            return self._read_model(None)
+            return np.zeros(self._shape, np.float32)
         return read_region(self._facet.store, image, *self._box.whole).astype(
             np.float32, copy=False
         )
@@ -214,19 +216,18 @@ class FacetBoxes:
     def _shape(self) -> list[int]:
         return [side.stop - side.start for side in self._box.whole]
 
-    def _read_model(self, image: StoredImage | None, plane: int = 0) -> Pixels:
-        pixels = np.zeros(self._shape, np.float32)
+    def _read_model(self, image: StoredImage | None, plane: int, out: Pixels) -> None:
         if image:
-            self._facet.read(image, self._box.whole, "model", plane, pixels)
-        return pixels
+            self._facet.read(image, self._box.whole, "model", plane, out)
 
-    def _read_terms(self, read: Callable[[int], Pixels]) -> Pixels:
-        """Return the model as [term, y, x], given a function that reads any of its planes."""
+    def _read_terms(self, region: Region, read: Callable[[int, Pixels], object]) -> Pixels:
+        """Return a region of the model as [term, y, x]. `read` puts a plane over zeros."""
         model, spectra = self.materials.model, self.materials.spectra
+        planes = model.term_planes if model and spectra else range(1)
+        given = np.zeros((len(planes), *(side.stop - side.start for side in region)), np.float32)
+        list(self._facet.each_plane(lambda k: read(planes[k], given[k]), range(len(planes))))
         if spectra is None:
-            return read(0)[None]
-        planes = model.term_planes if model else range(1)
-        given = np.array(list(self._facet.each_plane(read, planes)))
+            return given
         form = (model and model.terms) or replace(spectra.terms, count=1)
         if form == spectra.terms:
             return given

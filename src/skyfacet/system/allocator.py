@@ -2,6 +2,7 @@
 
 import ctypes
 import mmap
+import threading
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -13,14 +14,18 @@ It must be set before the process starts, because Ray starts threads before any 
 PAGE, HUGE_PAGE = mmap.PAGESIZE, 2**21
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
+_NEVER = -1  # as a threshold for trimming
 _WRITABLE = 0x200  # PyBUF_WRITE
 
 
-def reuse_buffers(most: int = 64 << 20) -> None:
-    """Make malloc keep up to `most` freed bytes, so that the next chunk needs no fresh pages."""
+def reuse_buffers(most: int = 64 << 20, largest: int = 32 << 20) -> None:
+    """Make malloc keep up to `most` freed bytes, so that the next chunk needs no fresh pages.
+
+    Buffers of `largest` bytes or more are unmapped. Before glibc 2.35 that cannot be raised.
+    """
     with suppress(AttributeError):  # another C library has its own habits
         mallopt = ctypes.CDLL(None).mallopt
-        mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        mallopt(_M_MMAP_THRESHOLD, largest)
         mallopt(_M_TRIM_THRESHOLD, most)
 
 
@@ -31,6 +36,30 @@ def keep_large_buffers(most: int = 512 << 20) -> None:
     reuse_buffers(most)
     with suppress(AttributeError):
         ctypes.CDLL(None).mallopt(_M_MMAP_MAX, 0)
+
+
+class BufferReuse:
+    """Has malloc keep all freed buffers of up to `largest` bytes, while any thread is within it.
+
+    It suits work that makes and frees many large arrays, whose fresh pages would cost more than
+    their arithmetic. Memory then stays at the work's peak. When the last thread leaves, it is
+    returned, and `reuse_buffers` holds again.
+    """
+
+    def __init__(self, largest: int) -> None:
+        self._largest, self._users, self._lock = largest, 0, threading.Lock()
+
+    def __enter__(self) -> None:
+        with self._lock:
+            self._users += 1
+            reuse_buffers(_NEVER, self._largest)
+
+    def __exit__(self, *_: object) -> None:
+        with self._lock:
+            self._users -= 1
+            if not self._users:
+                reuse_buffers()
+                return_memory()
 
 
 def return_memory() -> None:

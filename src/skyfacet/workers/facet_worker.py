@@ -47,6 +47,7 @@ from skyfacet.state.records import encode
 from skyfacet.state.runs.checkpoints import Ledger, write_finished_checkpoint
 from skyfacet.state.runs.saved_parts import SavedParts
 from skyfacet.store import Ref, Store
+from skyfacet.system.allocator import BufferReuse
 from skyfacet.system.killable import StoppedError
 from skyfacet.system.machine import usable_cores
 from skyfacet.system.threads import helped_by
@@ -79,6 +80,9 @@ FACETS_AT_ONCE = 8
 
 SPARE_SHARE = 0.03
 """Of its memory, in which a worker keeps PSFs from round to round. Plans leave 8% free."""
+
+LARGEST_BOX_ARRAY = 128 << 20
+"""Bytes, which the transforms of all a box's terms fit in. Smaller arrays reuse their pages."""
 
 NEIGHBOUR_PING_SECONDS, NEIGHBOUR_LATE_SECONDS = 0.5, 1.0
 """How often a neighbour is pinged, and how soon it must answer."""
@@ -145,6 +149,7 @@ class FacetWorker(WorkerActor[_State]):
         self._cache = TileCache(int(SPARE_SHARE * memory))
         self._relay = Relay(self._store, memory)
         self._saves: dict[object, tuple[str, float]] = {}  # the run of each, and when it began
+        self._box_buffers = BufferReuse(LARGEST_BOX_ARRAY)
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
 
     @served_by_thread_pool("errands")
@@ -416,7 +421,7 @@ class FacetWorker(WorkerActor[_State]):
     ) -> FinishedResult | None:
         def with_idle_threads() -> Any:
             """The plan has a box's memory for each."""
-            with helped_by(state.threads if state.job.slots > 1 else None):
+            with helped_by(state.threads if state.job.slots > 1 else None), self._box_buffers:
                 return work()
 
         state.outcomes[incarnation] = Future()  # so that the work is wanted from its first line

@@ -63,6 +63,7 @@ def separate_sources(
     diffuse emission, which joins all that it touches, so those that stand out are taken first.
 
     A given model's ripples count towards its sources' fluxes, but do not join them in one island.
+    Islands that lie wholly in the margin are left to the boxes that own them.
     """
     islands, _ = scipy.ndimage.label(
         highest_near(scene.model_above_noise_mask, int(scene.beam / 2))
@@ -75,6 +76,9 @@ def separate_sources(
             continue  # none of its sources could be listed
         margin = math.ceil(3 * scene.beam)
         y, x = (slice(max(side.start - margin, 0), side.stop + margin) for side in region)
+        sides = zip((y, x), scene.box.inner, strict=True)
+        if any(side.stop <= core.start or core.stop <= side.start for side, core in sides):
+            continue
         island = _Island(islands[y, x] == label, scene.model[y, x], restored[y, x], noise)
         group = list(island.share_among_peaks(scene.beam, islands[y, x] > 0, scene.residual[y, x]))
         corner = np.array([y.start, x.start])

@@ -12,7 +12,7 @@ r, the PSF P and the smallest Gaussian G, by conjugate gradients.
 
 import math
 from collections.abc import Callable, Iterator
-from functools import cached_property, partial
+from functools import partial
 
 import numpy as np
 import scipy
@@ -24,6 +24,7 @@ from skyfacet.science.deconvolution.clark import JoinedPsf, Mask
 from skyfacet.science.deconvolution.filters import gaussian_smoothed, median_near, mix
 from skyfacet.science.deconvolution.fourier import Spectrum, fast_size, spectrum_of
 from skyfacet.science.deconvolution.minor_cycles import Pixels, dilate, robust_deviation
+from skyfacet.system.lazy import lazy
 from skyfacet.system.threads import at_once, side_by_side
 
 Doubles = NDArray[np.float64]
@@ -203,7 +204,7 @@ class _Fit:
         _native.solve_gaussians(responses, inside, ridge, _ITERATIONS, _TOLERANCE, values)
         return values
 
-    @cached_property
+    @lazy
     def _responses(self) -> Pixels:
         """The PSF smoothed twice, as [term, term, y, x] about [0, 0].
 
@@ -213,7 +214,7 @@ class _Fit:
         factors = np.einsum("b,bk,bl->klb", psf.shares, psf.basis, psf.basis)
         return self._scale.image(mix(factors, self._psfs) * self._scale.taper**2)
 
-    @cached_property
+    @lazy
     def _smooth_responses(self) -> Pixels:
         """What a Gaussian adds to the image by which brightness is judged, as [1, term, y, x]."""
         psf, scale = self._psf, self._scale
@@ -221,7 +222,7 @@ class _Fit:
         added[0] += self._area
         return scale.image(added[None] * (scale.taper * scale.taper_of(2 * scale.width)))
 
-    @cached_property
+    @lazy
     def _ridge(self) -> NDArray[np.float64]:
         """As [term, 1], in the units of `_responses`."""
         short = self._scale.taper**4

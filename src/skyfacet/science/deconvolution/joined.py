@@ -6,7 +6,6 @@ sub-band, and taken away with that sub-band's own PSF (Offringa and Smirnov 2017
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +19,7 @@ from skyfacet.science.deconvolution.filters import mix
 from skyfacet.science.deconvolution.foreshortening import Foreshortening
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels, dilate
 from skyfacet.science.deconvolution.subpixel import SubBands
+from skyfacet.system.lazy import lazy
 
 MAX_CONDITION = 100.0
 """Fewer terms are fitted if the sub-bands tell them apart worse than this, as two narrow windows
@@ -60,21 +60,21 @@ class BandModel:
         """Return that of one term in one band, whose frequency then does not matter."""
         return cls(TaylorTerms(1.0, 1), [ImagedBand.even(1.0, 0.0)], 1)
 
-    @cached_property
+    @lazy
     def shares(self) -> NDArray[np.float64]:
         return weight_shares(self.bands)
 
-    @cached_property
+    @lazy
     def in_bands(self) -> NDArray[np.float64]:
         """The factor of each term in each sub-band's image, as [band, term]."""
         return self.terms.mean_powers(self.bands)
 
-    @cached_property
+    @lazy
     def in_whole_band(self) -> NDArray[np.float64]:
         """The factor of each term in the whole band's image, as [term]."""
         return self.shares @ self.in_bands
 
-    @cached_property
+    @lazy
     def fitted(self) -> int:
         """How many terms new components have: those wanted, if the sub-bands determine them."""
         offsets = np.array([band.frequency for band in self.bands])
@@ -85,7 +85,7 @@ class BandModel:
             count -= 1
         return count
 
-    @cached_property
+    @lazy
     def from_bands(self) -> NDArray[np.float64]:
         """The weighted least-squares fit of the terms to sub-bands' values, as [term, band]."""
         roots, out = np.sqrt(self.shares), np.zeros(self.in_bands.shape[::-1])
@@ -93,7 +93,7 @@ class BandModel:
         out[: self.fitted] = linear.pinv(design) * roots
         return out
 
-    @cached_property
+    @lazy
     def basis(self) -> NDArray[np.float64]:
         """The fitted polynomials, made orthonormal under the shares, as [band, term]."""
         roots = np.sqrt(self.shares)[:, None]
@@ -197,7 +197,7 @@ class JoinedBoxImages(BoxImages):
         heights = np.abs(before + found).max(axis=0) * self.beam**2
         np.copyto(found, -before, where=heights < _FAINTEST_WING * noise)
 
-    @cached_property
+    @lazy
     def _sharp(self) -> NDArray[np.bool_]:
         """Where the model has points, which are told from its smooth part by how it curves."""
         model, padded = self.model, np.pad(self.model, 1, "edge")

@@ -8,7 +8,6 @@ seam is thus found from both sides, and each of its pixels is kept once.
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
-from functools import cached_property
 from itertools import pairwise, product
 
 import numpy as np
@@ -22,6 +21,7 @@ from skyfacet.science.deconvolution.fourier import fast_size, pixels_of, spectru
 from skyfacet.science.deconvolution.hogbom import hogbom
 from skyfacet.science.deconvolution.radler_scales import multiscale_by_radler
 from skyfacet.science.deconvolution.subpixel import SubBands, refit_bright_points
+from skyfacet.system.lazy import lazy
 
 Pixels = NDArray[np.float32]
 Region = tuple[slice, slice]
@@ -143,7 +143,7 @@ class BoxImages:
         """The model in the form in which `clean` returns what is to be added to it."""
         return self.model
 
-    @cached_property
+    @lazy
     def noise(self) -> float:
         return robust_deviation(self.residual[self.box.inner])
 
@@ -156,7 +156,7 @@ class BoxImages:
         """
         return np.abs(self.model) * self.beam**2 > self.noise
 
-    @cached_property
+    @lazy
     def source_mask(self) -> NDArray[np.bool_]:
         """That part of `model_above_noise_mask` which is more than a given model's ripples.
 

@@ -8,13 +8,14 @@ which is designed for the scales that the PSF holds.
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from functools import cache, cached_property
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.science.deconvolution import _native
+from skyfacet.system.lazy import lazy
 
 FAINTEST = 50.0
 """The least brightness, in sigmas, of a point that is moved between pixels. Fainter ones gain
@@ -154,7 +155,7 @@ class _PointFitter:
     def _sizes(self, residuals: Floats) -> Floats:
         return np.sqrt(np.square(residuals).sum(axis=2) @ self._bands.shares)
 
-    @cached_property
+    @lazy
     def _responses(self) -> Floats:
         """Each band's PSF within a patch, as [band, pixel of the image, pixel of the model]."""
         psfs = self._bands.psfs
@@ -162,11 +163,11 @@ class _PointFitter:
         responses = psfs[:, y[:, None, :, None], x[None, :, None, :]]
         return responses.reshape(len(psfs), len(y) * len(x), -1).astype(np.float64, order="C")
 
-    @cached_property
+    @lazy
     def _response(self) -> Floats:
         return np.tensordot(self._bands.shares, self._responses, 1)
 
-    @cached_property
+    @lazy
     def _kernels(self) -> list[tuple[Complex, Complex]]:
         psfs, shares = self._bands.psfs, self._bands.shares
         middle = psfs.shape[-1] // 2
