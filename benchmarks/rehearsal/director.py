@@ -10,6 +10,7 @@ from functools import cache, partial
 from itertools import count
 from operator import attrgetter
 from pathlib import Path
+from random import Random
 from typing import NamedTuple
 
 import numpy as np
@@ -194,7 +195,8 @@ class Director:
         """Have users submit small inverts at random times, the busiest 40 times as often as the
         least busy.
         """
-        table, random, numbers = SimulatedTable(SMALL_RUN), self._runtime.random, count()
+        table, numbers = SimulatedTable(SMALL_RUN), count()
+        random = Random(self._settings.seed)  # the workers draw in an order that hashes decide
         admitted = admit("invert", table, self._hardware)
         small, step = admitted.submission, admitted.submission.run.step
         for ref, document in small.documents.items():

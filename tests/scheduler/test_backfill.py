@@ -38,3 +38,12 @@ def test_units_that_prove_long_are_called_off_for_a_run_that_waits_behind_them()
     slow.running.clear()
     backfill.update([slow, waiting], GRIDDERS, 10.1)
     assert backfill.runs_barred_from(lent) == {slow}
+
+
+def test_a_borrower_is_not_offered_to_the_gridders_that_have_long_units():
+    backfill, slow, waiting = Backfill(0.0), Pass(since=0.0), Pass(since=0.5)
+    for now in (0.0, 1.0, 10.0):
+        backfill.update([slow, waiting], GRIDDERS, now)
+    everyone = GRIDDERS | {idle := Worker("idle", "node", 2**30)}
+    assert backfill.open_to([waiting], everyone) == backfill.lent | {idle} != everyone
+    assert backfill.open_to([waiting, slow], everyone) == everyone

@@ -3,6 +3,7 @@
 import logging
 import math
 from collections import OrderedDict
+from collections.abc import Iterator
 from functools import partial
 
 from skyfacet.coordinator.clock import PauseAwareClock
@@ -80,21 +81,23 @@ class UnitDispatcher:
         """Hand out units to all gridders in rounds, so each gets a first before any
         gets a second.
         """
-        if self._has_unit_to_give():
+        if givers := list(self._givers()):
             if not self._line:
                 self._fleet.pacer.add("units", self._serve)
-            self._line.update(dict.fromkeys(self._fleet.gridders))
+            gridders = self._sharing.backfill.open_to(givers, self._fleet.gridders)
+            self._line.update(dict.fromkeys(gridders))
 
-    def _has_unit_to_give(self) -> bool:
-        now = self._clock.now()
-        return any(e.streaming and e.schedule.has_unit_to_give(now) for e in self._queue.passes)
+    def _givers(self) -> Iterator[Schedule]:
+        """Yield the passes that have a unit to give."""
+        now, schedules = self._clock.now(), (e.schedule for e in self._queue.passes if e.streaming)
+        return (each for each in schedules if each.has_unit_to_give(now))
 
     def _serve(self) -> None:
         """Give a unit to the first gridder in line that takes one, and send it to the back.
 
         The line ends as soon as there are no units, which for a small run is at once.
         """
-        if not self._has_unit_to_give():
+        if next(self._givers(), None) is None:
             self._line.clear()
         for _ in range(min(len(self._line), REFUSALS_PER_CHORE)):
             gridder = self._line.popitem(last=False)[0]

@@ -41,6 +41,13 @@ class Backfill:
             return self._lenders
         return self._borrowers if self._long_units(gridder) else ()
 
+    def open_to(self, runs: Collection[Schedule], gridders: set[Worker]) -> set[Worker]:
+        """Leave out the gridders from which all these runs are barred, for being borrowers."""
+        if not self._borrowers.issuperset(runs):
+            return gridders
+        held = {attempt.gridder for each in self._lenders for attempt in each.running.values()}
+        return gridders - (held - self.lent)
+
     def update(self, schedules: Collection[Schedule], gridders: set[Worker], now: float) -> None:
         count, elapsed, self._last = len(gridders), now - self._last, now
         taken = self.lent | {a.gridder for each in self._borrowers for a in each.running.values()}
