@@ -7,10 +7,11 @@ import numpy as np
 import pytest
 
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.operations import Copy, Solve
+from skyfacet.operations import Copy, MinorCycle, Psf, Residual, Solve
 from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.science.calibration.screens import sky, table, taps
 from skyfacet.science.calibration.screens.lookahead import Lookahead
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.records import SimulationSpec
 from tests.support.inline import InlineCluster
 
@@ -133,3 +134,41 @@ def test_or_none_if_a_branch_wants_none():
     cluster, gains = usual()
     copy = Copy(original=gains, artifact="gains", original_kind="solve", size=0)
     assert not cluster.gains(cluster.run(replace(copy, keeps_screens=False))).screens
+
+
+def after_a_round(facets: int, lists: bool):
+    """Return a cluster, gains from three quarters of the sky, and a round that finds the rest."""
+    cluster = behind_screens(facets, 1, 0.5)
+    model = cluster.model(0.75 * cluster.simulation.model(slice(None), slice(None)))
+    solver = cluster.solver(Calibration(), refinement=Refinement())
+    gains = cluster.run(Solve(model=model, solver=solver))
+    images = {"psf": cluster.run(Psf()), "residual": cluster.run(Residual(model=model))}
+    round = MinorCycle(cleaning=Cleaning(niter=300, threshold=0.05), model=model, **images)
+    return cluster, gains, cluster.run(replace(round, lists_for=solver.solving if lists else None))
+
+
+def tried(cluster, gains, model, **settings):
+    refinement = Refinement(screens=True, screens_follow_model=True, **settings)
+    solver = cluster.solver(Calibration(), refinement=refinement)
+    return cluster.run(Solve(model=model, solver=solver, gains=gains))
+
+
+@pytest.mark.parametrize("facets", [1, 4])
+def test_a_round_lists_its_model_as_a_solve_would_and_the_first_to_look_finds_them(facets):
+    cluster, gains, model = after_a_round(facets, lists=True)
+    found = tried(cluster, gains, model).read(cluster.store).gains
+    assert cluster.statistics["screens"]
+    listed = [each.checksum for each in model.read(cluster.store).listed_sky.tiles]
+    assert listed and listed == [each.checksum for each in found.screen_tiles[: len(listed)]]
+
+
+def test_without_that_list_the_first_only_makes_one():
+    cluster, gains, model = after_a_round(1, lists=False)
+    tried(cluster, gains, model)
+    assert not cluster.statistics["screens"] and "screen_signal" not in cluster.statistics
+
+
+def test_clear_ones_are_not_kept_if_they_are_too_slight_to_be_worth_it():
+    cluster, gains, model = after_a_round(1, lists=True)
+    tried(cluster, gains, model, least_screens=45)
+    assert not cluster.statistics["screens"] and cluster.statistics["screen_signal"] > 4

@@ -20,6 +20,7 @@ from skyfacet.operations.contributions import FacetShare, Gridding
 from skyfacet.operations.density import gain_table
 from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.invert import INTERVAL_AXES_BYTES, ImageAndOtherSums
+from skyfacet.operations.listing import with_listed_sky
 from skyfacet.operations.refine.assembly import new_gains, varying_sky
 from skyfacet.operations.refine.chain import ChainRefinement, Tying
 from skyfacet.operations.refine.dealing import Deal
@@ -94,6 +95,9 @@ class Solver:
         imaging = "image" in job.operation.makes or self.refinement.model_moves
         sky, known = model.image(store), (self.scale, self.only_measures)
         surveyed = surveyed_sky(survey, store) if survey else None
+        listed = model.read(store).listed_sky if self.refinement.screens_follow_model else None
+        if old and old.chain and listed and (listed.band,) == tuple(old.solving.intervals.bands):
+            old = with_listed_sky(old, listed, sky.geometry, old.solved_screen_tiles, self.scale)
         settings = self.refinement, solving, old, sky, amplitudes, imaging
         return _ChainSolve(
             ChainRefinement(job, store, *settings, *known, surveyed, self.outside, self.ties)

@@ -137,6 +137,21 @@ class StoredGains:
     chain: Chain | None = None
     screen_tiles: tuple[Ref, ...] = ()  # as the chain's `screen` describes them
 
+    @property
+    def solved_screen_tiles(self) -> tuple[Ref, ...]:
+        screen = self.chain and self.chain.screen
+        return self.screen_tiles[screen.sky_tiles :] if screen else ()
+
+
+@dataclass(frozen=True)
+class ListedSky:
+    """A model's largest pixels, as the sky that screens act on: see `Screen`."""
+
+    tiles: tuple[Ref, ...]
+    lowest_rank: int
+    terms: int
+    band: tuple[float, float]  # Hz, that of the gains which it is for
+
 
 @dataclass(frozen=True)
 class StoredNights:
@@ -210,6 +225,7 @@ class Manifest:
     transients: tuple[SubtractedTransient, ...] = ()
     shares: tuple[Ref, ...] = ()  # that its outliers have lost: the pages of `state.shares`
     nights: StoredNights | None = None  # in place of `gains`, and only as an input
+    listed_sky: ListedSky | None = None  # of a model, for the solve that follows it
 
     @property
     def source_columns(self) -> int:

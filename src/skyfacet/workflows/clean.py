@@ -391,12 +391,14 @@ class Cleaner(Generic[C]):
         series: str,
         lag: int = 0,
         allowed_peak: float = 0.0,
+        lists_for: Ref | None = None,
     ) -> C:
         """Clean the latest residual.
 
         Args:
             lag: After how many major cycles new gains show in the residual; 0 if none are found.
             allowed_peak: In Jy/beam. A residual with a lower peak is only measured.
+            lists_for: As for `MinorCycle`.
         """
         candidate = self.ready_to_clean(candidate, series)
         # A model that is made afresh is shallow, so its noise settles at a level of its own.
@@ -426,6 +428,7 @@ class Cleaner(Generic[C]):
             even_if_sparse=is_far or has_begun,
             damped=any(_has_overshot(*pair, candidate.residual) for pair in pairwise(fixed)),
             floor=floor,
+            lists_for=lists_for,
         )
         data = self._cleaning_dataset(candidate)
         return self.run(candidate, f"model-{label}", operation, data, series)

@@ -153,6 +153,7 @@ def new_gains(
         "least_shift": least_shift,
         "possible_shift": possible_shift,
         "antennas": antennas,
+        "rest_snr": math.sqrt(2 * total.precisions[0] / good),
         "moved_sky": float(bool(total.recentred or offset)),
         "change_significance": total.change_chi_squares / good / len(offsets),
         "flag_digest": float(total.flag_digest),

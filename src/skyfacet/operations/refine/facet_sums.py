@@ -371,6 +371,7 @@ class ChainFacetSums:
         It would take flux from that one, since the data can hardly tell the two apart. A source
         that the beam does tell apart gets little of the other's flux, and so is no remnant.
         Beside a finished model, from which cleaning has taken all that it can, only a faint one is.
+        An ionosphere can move a source off the last pixels, and screens then bring it back.
         """
         image, band = self._facet.job.layout.image, self._table.band
         y, x = (round(image.size // 2 + each / image.pixel) for each in (source.m, -source.l))
@@ -383,6 +384,8 @@ class ChainFacetSums:
         points = np.column_stack([*places, pixels[rows, columns]])
         beside = outside.apparent_flux(self._reservoir.kept(), image, points, source.l, source.m)
         most = _MAX_REMNANT * beside * self._refinement.settings.model_moves
+        if self._refinement.settings.may_refract:
+            most = max(most, pixels.sum())
         most = max(most, outside.MAX_ARTEFACT * pixels.sum())
         # The artefact of a wrong spectrum is far brighter at the band's edges than in its mean.
         return bool(flux_of(source, band, np.linspace(*band)).mean() < most)

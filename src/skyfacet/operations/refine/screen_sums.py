@@ -1,13 +1,11 @@
 """The screens' part in a refinement, on gridders, on facets and on the coordinator.
 
-A refinement that looks for screens first lists the model's pixels, as the sky that they would act
-on. The next one finds their gradients through that sky, and keeps them if they are clear. From
-then on each one improves them, and lists its own model for them.
+A refinement finds the screens' gradients through a list of the model's pixels, and keeps them if
+they are clear. From then on each one improves them, and lists its own model for them. One that
+looks for screens but is given no list only makes one, for the next refinement to try.
 """
 
-from collections import Counter
 from collections.abc import Iterator, Sequence
-from dataclasses import replace
 from functools import cached_property
 from typing import NamedTuple
 
@@ -15,29 +13,23 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.operations.fitting import turn_to_fit
+from skyfacet.operations.listing import FacetList, list_pixels, whole_list, with_listed_sky
 from skyfacet.operations.refine.chain import ChainRefinement
 from skyfacet.operations.shapes import Facet
 from skyfacet.science.calibration.gains.chain import Floats
-from skyfacet.science.calibration.gains.directions import Screen
-from skyfacet.science.calibration.screens import sky
 from skyfacet.science.calibration.screens.fitting import ScreenStatistics, refine_screens
 from skyfacet.science.calibration.screens.misfit import Misfit
 from skyfacet.science.calibration.screens.sums import COLUMNS, ScreenTerms, UnitScreenSums
 from skyfacet.science.calibration.screens.table import ScreenTable
-from skyfacet.science.calibration.screens.taps import pieces_of
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.store import Ref
-
-_PIXELS_IN_TILE = 2**13
-_PIXELS_AT_ONCE = 2**20
 
 
 class FacetScreens(NamedTuple):
     """What one facet has found of the screens."""
 
-    sky_tiles: list[tuple[int, Ref]]  # each with the rank of its largest pixel
-    ranks: dict[int, int]  # how many of its pixels have each
+    listed: FacetList
     solved_tiles: list[Ref]
     statistics: list[ScreenStatistics]
 
@@ -89,13 +81,15 @@ class FacetScreenSums:
         """Write the facet's part of the sky for screens, which needs no sums."""
         if not self._refinement.keeps_screens:
             return None
-        conversion = sky.spectra_from_terms(
-            self._refinement.model.terms, self._refinement.table.band
-        )
-        pixels, ranks = sky.largest_pixels(self._strips_of_model(), conversion)
-        parts = (pixels[i : i + _PIXELS_IN_TILE] for i in range(0, len(pixels), _PIXELS_IN_TILE))
-        tiles = [(int(sky.ranks_of(each[:1])[0]), self._write(each)) for each in parts]
-        return FacetScreens(tiles, dict(ranks), [], [])
+        facet, model = self._facet, self._refinement.model
+        columns = facet.job.layout.facet_region(facet.index)[1]
+
+        def read(rows: slice) -> NDArray:
+            planes = (facet.read(model, (rows, columns), "model", e) for e in model.term_planes)
+            return np.array([*planes])
+
+        listed = list_pixels(facet, read, model.terms, self._refinement.table.band)
+        return FacetScreens(listed, [], [])
 
     def with_fits(self, listed: FacetScreens) -> FacetScreens:
         """Add the new screens of the facet's blocks."""
@@ -116,22 +110,21 @@ class FacetScreenSums:
         by_interval = self.sums.reshape(-1, old.shape[1], 2, COLUMNS)
         sums = by_interval[block.start - self._blocks[0].start :][: len(block)]
         with turn_to_fit(self._facet):
-            share = self._refinement.settings.step
-            return refine_screens(sums, self._normal, old, share, self._misfit)
+            return refine_screens(sums, self._normal, old, self._share, self._misfit)
+
+    @property
+    def _share(self) -> float:
+        """How much of a step is made. Screens swing mostly because their list lags the model."""
+        refinement = self._refinement
+        if not refinement.chain.has_screens:
+            return 1.0
+        held_back = 1 - refinement.settings.step
+        return 1 - held_back / (2 if refinement.settings.screens_follow_model else 1)
 
     @cached_property
     def _misfit(self) -> Misfit:
         assert self._old
         return Misfit(self._old.points(), self._old.screen.field, self._refinement.table.band)
-
-    def _strips_of_model(self) -> Iterator[tuple[NDArray, tuple[int, int]]]:
-        model = self._refinement.model
-        rows, columns = self._facet.job.layout.facet_region(self._facet.index)
-        step = max(_PIXELS_AT_ONCE // (columns.stop - columns.start), 1)
-        for top in range(rows.start, rows.stop, step):
-            strip = slice(top, min(top + step, rows.stop)), columns
-            planes = [self._facet.read(model, strip, "model", each) for each in model.term_planes]
-            yield np.array(planes), (top, columns.start)
 
     def _write(self, values: NDArray) -> Ref:
         return self._facet.write("gains", values.astype("<f4").tobytes())
@@ -150,16 +143,10 @@ def with_screens(
     if not (gains.chain and (found := [each for each in shards if each])):
         return gains, {}
     total = ScreenStatistics.total(each for shard in found for each in shard.statistics)
-    has_screens = refinement.chain.has_screens or total.shows_screens
+    are_large = total.figures["screen_phase_rms"] >= refinement.settings.least_screens
+    has_screens = refinement.chain.has_screens or (total.shows_screens and are_large)
     solved = [tile for shard in found for tile in shard.solved_tiles if has_screens]
-    lowest = sky.lowest_rank(sum((Counter(each.ranks) for each in found), Counter[int]()))
-    listed = [tile for shard in found for rank, tile in shard.sky_tiles if rank >= lowest]
-    model, band, solving = refinement.model, refinement.table.band, refinement.solving
-    terms = sky.spectra_from_terms(model.terms, band).shape[1]
-    pieces = pieces_of(solving.channels, band)
-    screen = Screen(model.geometry, pieces, terms, lowest, scale, len(listed), len(solved))
-    gains = replace(
-        gains, chain=replace(gains.chain, screen=screen), screen_tiles=(*listed, *solved)
-    )
+    listed = whole_list([each.listed for each in found])
+    gains = with_listed_sky(gains, listed, refinement.model.geometry, solved, scale)
     figures = total.figures if _old_screens(refinement) else {}
     return gains, figures | {"screens": float(has_screens)}

@@ -122,6 +122,9 @@ class Refinement:
     first_model: bool = False  # it is solved against that of the first round, which is shallow
     is_late: bool = False  # too few rounds are left for a model to follow, so the sky is not moved
     screens: bool = False  # it looks for them. Those that the gains have are refined in any case
+    least_screens: float = 0.0  # rms degrees, of the phases of new ones that are worth keeping
+    screens_follow_model: bool = False  # they act on the model's own list, if it has one
+    may_refract: bool = False  # screens may yet explain what is left beside a source at the edge
 
     @property
     def needs_pixels(self) -> bool:

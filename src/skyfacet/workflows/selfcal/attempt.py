@@ -66,8 +66,6 @@ class Attempt(Candidate):
     pooling: int = 1  # how many solution intervals an adaptive solve joins
     afresh: bool = False  # the model holds large errors or is out of place, so is to be made again
     amplitudes_wait: bool = False  # they were tried early, and now need a complete model
-    spares_halos: bool = False  # its rounds clean only the peaks, while screens settle
-    shallow_solves: int = 0  # that it had made when they last did so
     was_misled: bool = False  # by the user's model, and no other solve could measure the errors
 
     @property

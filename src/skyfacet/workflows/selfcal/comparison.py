@@ -139,8 +139,8 @@ def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
         saw_a_sample = any(each.data.thin for each in attempt.rounds) and not settings.judges_sample
         is_doubtful |= settings.cleaning.multiscale or saw_a_sample or not is_complete
     # The model has also cleaned a part of any change that the first solves did not know of.
-    # So it has of the errors that screens took many solves to find.
-    is_doubtful |= bool(solve.get("screens"))
+    # So it has of the errors that screens took many solves to find, unless the array is large.
+    is_doubtful |= bool(solve.get("screens")) and not attempt.is_deepening
     if not (is_doubtful or solve.get("variable_sources") or solve.get("flare_peaks")):
         return attempt
     return imager.make_residual(replace(attempt, model=None), CORRECTED_DIRTY, settings.data, FINAL)

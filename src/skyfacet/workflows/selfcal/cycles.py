@@ -79,6 +79,8 @@ def rest_of_cycle(imager: Imager, attempt: Attempt, first: MajorCycle) -> Attemp
         must_follow = must_follow and _has_rounds(imager, attempt, major_cycle)
         if major_cycle.is_last and (imager.settings.max_reads or not must_follow):
             break
+        if _leaves_screens_to_next_cycle(imager, attempt, stage):
+            break
         if attempt.last.kind == "survey" and not _has_passes(imager, attempt, stage, 1):
             break  # that survey has taken the pass which was left for another major cycle
     if attempt.first_cycle is FirstCycle.PROMISING:
@@ -95,6 +97,22 @@ def solved_and_subtracted(imager: Imager, attempt: Attempt, major_cycle: MajorCy
     """Add the passes that follow a major cycle's round."""
     attempt = _solve_and_subtract(imager, attempt, major_cycle)
     return _with_faint_flares(imager, attempt, major_cycle)
+
+
+def _leaves_screens_to_next_cycle(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> bool:
+    """Return whether a cycle ends because it has screens, which now decide how deep rounds go.
+
+    They settle in the last cycle on the same data. A wider sample then needs nothing more of the
+    first, whose deeper rounds would only fit its own noise.
+    """
+    if _is_shallow(attempt, stage):
+        return screening.has_screens(attempt)
+    return screening.stay_still(attempt) and imager.may_leave_first_sample(attempt)
+
+
+def _is_shallow(attempt: Attempt, stage: SelfcalStage) -> bool:
+    """Return whether a deeper cycle follows this one on the same data."""
+    return any(each.cycle.thin == stage.cycle.thin for each in attempt.stages)
 
 
 def _has_reads_for(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> bool:
@@ -142,15 +160,15 @@ def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt
             return imager.forget_below(attempt, major_cycle, ridge / LEAST_LEFT)
         cleaning = replace(cleaning, threshold=max(cleaning.threshold, 2 * ridge))
     has_time = _has_passes(imager, attempt, stage, screening.PASSES_TO_DEEPEN)
-    if has_time and screening.were_just_found(imager.settings, attempt, cleaning):
-        attempt = replace(attempt, spares_halos=True)
-        return imager.forget_below(attempt, major_cycle, screening.level_of_halos(attempt))
-    if attempt.spares_halos:
-        goes_on = has_time and screening.are_gaining(attempt)
-        attempt = replace(attempt, spares_halos=goes_on, shallow_solves=len(attempt.solves))
-        cleaning = screening.above_halos(attempt, cleaning) if goes_on else cleaning
-    lag = 1 + stage.cycle.fused
-    return imager.minor_cycle(attempt, major_cycle.label, cleaning, stage.series, lag)
+    if has_time and screening.may_reshape_model(imager.settings, attempt, cleaning):
+        if screening.were_just_found(attempt):
+            return imager.forget_below(attempt, major_cycle, screening.level_of_halos(attempt))
+        cleaning = screening.above_any_halos(attempt, cleaning)
+    if attempt.is_deepening and screening.has_screens(attempt):
+        cleaning = screening.in_one_round(cleaning)
+    lag, lists_for = 1 + stage.cycle.fused, screening.lists_for(stage, attempt)
+    label, series = major_cycle.label, stage.series
+    return imager.minor_cycle(attempt, label, cleaning, series, lag, lists_for=lists_for)
 
 
 def _checked(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
@@ -287,7 +305,7 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     rounds = attempt.rounds_like(round)
     if not stage.solver.refinement:
         return bool(round.statistics["converged"]) or _has_stalled(rounds)
-    is_shallow = any(each.cycle.thin == stage.cycle.thin for each in attempt.stages)
+    is_shallow = _is_shallow(attempt, stage)
     if attempt.amplitudes_wait and not (is_shallow or attempt.has_amplitudes):
         return False
     before = rounds[-2:][0]

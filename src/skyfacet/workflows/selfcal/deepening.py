@@ -5,10 +5,9 @@ of all the data. If their measured variance would dim the sky, or if all the dat
 sample was not enough, it solves in every read, as on any other array. See journal/wider-sample.md.
 """
 
-import math
 from dataclasses import replace
 
-from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING
+from skyfacet.science.calibration.safeguards import AT_THE_NOISE, MAX_THERMAL_RATIO, STILL_CHANGING
 from skyfacet.workflows.candidate import cleaning_of
 from skyfacet.workflows.forecast import label_of
 from skyfacet.workflows.selfcal import cycles, screening
@@ -35,7 +34,6 @@ def is_due(imager: Imager, attempt: Attempt) -> bool:
 def deep_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     """Clean all the data deeply, and solve on them only if the gains prove to need that."""
     [stage] = attempt.stages
-    attempt = _with_new_model_for_screens(imager, attempt, stage)
     attempt = replace(attempt, stages=(), in_cycle=True, is_deepening=True)
     attempt = _on_wider_sample(imager, replace(attempt, sample=imager.settings.wider), stage)
     if not attempt.in_cycle:
@@ -68,35 +66,6 @@ def has_left_nothing(imager: Imager, attempt: Attempt) -> bool:
     is_alike = cleaning_of(round) == imager.settings.cleaning
     is_latest = round.operation.inputs["residual"] == attempt.residual.name
     return bool(is_alike and is_latest and round.statistics.get("nothing_to_gain"))
-
-
-def _with_new_model_for_screens(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
-    """Clean the first sample again from its dirty image, if screens have reshaped its sources.
-
-    The model has followed each of their steps, and keeps a part of each where no baseline lies. A
-    run that reads its data once cannot begin its final clean again. See journal/halos.md.
-    """
-    settings, data, last = imager.settings, attempt.residual.data, attempt.rounds[-1]
-    if not attempt.solves[-1].statistics.get("screens") or settings.anchored or settings.branch:
-        return attempt
-    assert settings.wider
-    depth, cleaning = _AS_DEEP * last.statistics["noise"], stage.cycle.cleaning
-    span = attempt.rounds[0].statistics["peak"] / (depth or math.inf)
-    count = 1 + math.ceil(math.log(max(span, 1)) / math.log(1 / max(1 - cleaning.mgain, 0.1)))
-    reads = (1 + count) * settings.share(data) + settings.share(settings.wider) + FULL_READS
-    if count > cleaning.nmiter or not (cleaning.auto_threshold and imager.may_read(reads)):
-        return attempt
-    series = last.series
-    first = sum((e.kind, e.series) == ("model", series) for e in imager.history.outcomes)
-    name = imager.history.unused(f"residual-{series}-0")
-    attempt = imager.make_residual(replace(attempt, model=None), name, data, series)
-    for label in (label_of(series, first + each) for each in range(count)):
-        attempt = imager.minor_cycle(attempt, label, cleaning, series)
-        is_deep = attempt.last.statistics["threshold"] <= depth * cleaning.auto_threshold
-        attempt = imager.make_residual(attempt, f"residual-{label}", data, series)
-        if is_deep:
-            break
-    return attempt
 
 
 def _with_new_model_of_all_data(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
@@ -160,6 +129,8 @@ def _has_settled(imager: Imager, attempt: Attempt) -> bool:
         return False
     if solve.get("moved_sky") or screening.are_unsettled(imager.settings, attempt):
         return False
+    if screening.has_screens(attempt) and _noise_left(imager, attempt) <= MAX_THERMAL_RATIO:
+        return True  # what is left is the model's, which needs no solve
     *before, last = (each.statistics["rms"] for each in attempt.rounds_like(attempt.rounds[-1]))
     has_stalled = bool(before) and last > DEEP_GAIN * before[-1]
     return has_stalled or _noise_left(imager, attempt) <= AT_THE_NOISE
@@ -205,6 +176,8 @@ def _with_delta_or_read(imager: Imager, attempt: Attempt, stage: SelfcalStage) -
 def _with_round(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
     data, cleaning = imager.settings.data, stage.cycle.cleaning
     place = _latest(imager, stage).place + 1
+    if screening.has_screens(attempt) and attempt.rounds[-1].data.thin:
+        cleaning = screening.in_one_round(cleaning)
     return imager.major_cycles(attempt, stage.series, data, cleaning, range(place, place + 1))
 
 

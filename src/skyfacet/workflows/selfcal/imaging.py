@@ -108,6 +108,7 @@ class Imager(Cleaner[Attempt]):
         attempt = self.ready_to_clean(attempt, stage.series)
         cleaning = replace(stage.cycle.cleaning, threshold=least)
         round = MinorCycle(**self._images(attempt), cleaning=cleaning, forgets=True)
+        round = replace(round, lists_for=screening.lists_for(stage, attempt))
         return self.run(attempt, name, round, self._cleaning_dataset(attempt), stage.series)
 
     # Reads
@@ -130,10 +131,7 @@ class Imager(Cleaner[Attempt]):
         began_again = any(each.name == CORRECTED_DIRTY for each in attempt.steps)
         has_sample = self.settings.wider and attempt.sample
         is_usual = has_sample and not (began_again or self.settings.needs_finer(self.history))
-        # Screens have many unknowns, which only the sample of vast data has samples enough for.
-        has_screens = any(each.statistics.get("screens") for each in attempt.solves)
-        is_plain = not (attempt.survey or attempt.spared)
-        return bool(is_usual and is_plain and (self.settings.judges_sample or not has_screens))
+        return bool(is_usual) and not (attempt.survey or attempt.spared)
 
     def needs_more_data(self, attempt: Attempt) -> bool:
         """Return whether the last solve was on a sample that is too small for its noise."""
@@ -295,17 +293,22 @@ class Imager(Cleaner[Attempt]):
 
         That one's cycle begins by cleaning the same residual, which saves a pass.
         """
-        is_last = not (attempt.is_deepening or any(each.cycle.thin for each in attempt.stages))
-        thermal, solve = self.thermal_noise(attempt), attempt.solves[-1:]
-        if not (is_last and attempt.stages and thermal and solve and self.may_widen(attempt)):
+        thermal = self.thermal_noise(attempt)
+        if not (thermal and self.may_leave_first_sample(attempt)):
             return None
-        found = solve[0].statistics
+        return replace(UNKNOWN_FLOOR, thermal_noise=thermal)
+
+    def may_leave_first_sample(self, attempt: Attempt) -> bool:
+        """Return whether the wider sample is next, and the gains have settled on the first."""
+        is_last = not (attempt.is_deepening or any(each.cycle.thin for each in attempt.stages))
+        if not (is_last and attempt.stages and attempt.solves and self.may_widen(attempt)):
+            return False
+        found = attempt.solves[-1].statistics
         is_still = found.get("change_significance", math.inf) <= STILL_CHANGING
         is_news = found.get("moved_sky") or attempt.has_found_outside_source
         waits = attempt.amplitudes_wait and not attempt.has_amplitudes
-        if not is_still or is_news or waits or screening.are_unsettled(self.settings, attempt):
-            return None
-        return replace(UNKNOWN_FLOOR, thermal_noise=thermal)
+        has_more = is_news or waits or screening.are_unsettled(self.settings, attempt)
+        return is_still and not has_more
 
     # Weights that leave out what the gains flag
 

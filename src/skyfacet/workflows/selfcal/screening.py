@@ -1,17 +1,22 @@
 """When the solves look for screens, and how the cycles clean while those settle.
 
-Errors of the gains ring each bright source with a halo. A round takes all of one that it can fit,
-and a solve only a part, so a model that is cleaned deeply keeps most of it for good. Once screens
-are found, the model therefore forgets its faint parts, and only the peaks are cleaned until the
-screens have settled. See journal/halos.md.
+Errors of the gains ring each bright source with a halo. A pass gives one residual to both cleaning
+and the solve, so a model that is cleaned deeply takes such a halo too, and keeps it for good. Once
+screens are found, the model therefore forgets its faint parts. From then on a round cleans only the
+peaks of any residual that has moved the screens by more than their noise.
+See journal/one-schedule.md.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import replace
 
-from skyfacet.science.calibration.safeguards import AT_THE_NOISE, MAX_PEAKS_LOST, STILL_CHANGING
+from skyfacet.science.calibration import Refinement
+from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING, Figures
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.store import Ref
+from skyfacet.workflows.candidate import are_alike
 from skyfacet.workflows.selfcal.attempt import Attempt
 from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
 
@@ -19,10 +24,12 @@ _WORTH_A_LOOK = 1e-3
 """The share of their peaks that bright sources would lose without gains of their own. That is
 phases of 2 degrees, below which a screen changes little and costs as much as ever."""
 
-_MOST_TRIALS = 3  # that may find no screens. Each sees deeper, as the directions settle
-_LEAST_STEPS = 3
-_STILL = 0.5  # the significance of a step of the screens
+_LEAST_EXPECTED = 2.0  # half of the signal that a trial must show, as it is known no better
+_CLEARER = 2.0  # times the signal that was expected of a trial which found no screens
+_WITHIN_NOISE = 1.0  # the chi squared of a step of the screens, for each of their unknowns
+_LEAVES_HALOS = 0.5  # likewise
 _FALLING = 0.85  # of the residual's rms, in three rounds
+_ROUNDS_TO_MEASURE = 4  # after which the directions have shown their phases, if they ever will
 
 PASSES_TO_DEEPEN = 4
 """That must be left, for a model to regain its faint sources."""
@@ -31,48 +38,115 @@ _HALO_SIGMAS = 20.0  # the highest pixels of halos, over the noise of their resi
 _HALO_SHARE = 0.03  # of the brightest source, which is less in a crowded field
 _PEAK_MARGIN = 1.25  # over either
 _PEAK_DEPTH = 3.0  # sigmas
+_DEEPER_GAIN = 0.99
 
 
-def should_look(attempt: Attempt) -> bool:
-    """Return whether the directions' phases hint at screens, which few trials have refuted.
+def has_screens(attempt: Attempt) -> bool:
+    return any(each.statistics.get("screens") for each in attempt.solves[-1:])
 
-    Phases that would earn a warning keep the trials going, since a shallow model can hide a screen.
+
+def should_look(stage: SelfcalStage, attempt: Attempt) -> bool:
+    """Return whether the next solve could show screens, more clearly than any that has tried."""
+    refinement, solves = stage.solver.refinement, [each.statistics for each in attempt.solves]
+    if not (refinement and refinement.screens and solves):
+        return False
+    trials = (place for place, each in enumerate(solves) if "screen_signal" in each)
+    refuted = max((_expected_signal(solves[: place + 1]) for place in trials), default=0)
+    is_likely = _expected_signal(solves) > max(_LEAST_EXPECTED, _CLEARER * refuted)
+    return is_likely or _looks_unprompted(stage, attempt)
+
+
+def _expected_signal(solves: Sequence[Figures]) -> float:
+    """Return the chi squared that screens would explain, for each antenna and interval.
+
+    The directions measure the variance of the phases, as a loss of their peaks. Screens see those
+    phases through the rest of the sky, whose signal to noise the last of the `solves` has measured.
     """
-    solves = [each.statistics for each in attempt.solves]
     lost = next((each["peaks_lost"] for each in solves[::-1] if "peaks_lost" in each), 0)
-    refuted = sum("screen_signal" in each and not each["screens"] for each in solves)
-    return lost > (_WORTH_A_LOOK if refuted < _MOST_TRIALS else MAX_PEAKS_LOST)
+    return lost * solves[-1].get("rest_snr", 0) ** 2 if lost > _WORTH_A_LOOK else 0.0
+
+
+def _looks_unprompted(stage: SelfcalStage, attempt: Attempt) -> bool:
+    """Return whether screens are tried together with the first gains of the directions.
+
+    Waiting for those would cost a pass, and a round that cleans the halos. A trial on a sample
+    costs less, if there are more bright sources than directions, and they would show slight phases.
+    """
+    if not (stage.solver.refinement and attempt.solves and attempt.solves[-1].data.thin):
+        return False
+    found = attempt.solves[-1].statistics
+    chosen = found.get("new_directions", 0) - found.get("outside_sources", 0)
+    would_show = _WORTH_A_LOOK * found.get("rest_snr", 0) ** 2 > _LEAST_EXPECTED
+    return would_show and chosen >= stage.solver.refinement.directions > 0
+
+
+def _follow_model(stage: SelfcalStage, attempt: Attempt) -> bool:
+    """Return whether the next solve has screens that act on its own model, which the round lists.
+
+    Otherwise they act on the model before, and swing. But a pass that applies them so has the
+    residual of no stored gains, and must be one with which no run can end.
+    """
+    if not has_screens(attempt):
+        return should_look(stage, attempt)
+    return bool(stage.solver.refinement and attempt.sample and stage.cycle.thin)
+
+
+def lists_for(stage: SelfcalStage, attempt: Attempt) -> Ref | None:
+    """Return the next round's `MinorCycle.lists_for`."""
+    return stage.solver.solving if _follow_model(stage, attempt) else None
+
+
+def with_screens(refinement: Refinement, stage: SelfcalStage, attempt: Attempt) -> Refinement:
+    """Add to the settings of the next solve all that concerns its screens."""
+    is_measured = any("peaks_lost" in each.statistics for each in attempt.solves)
+    is_early = refinement.screens and len(attempt.rounds) < _ROUNDS_TO_MEASURE and not is_measured
+    looks = should_look(stage, attempt)
+    return replace(
+        refinement,
+        screens=looks,
+        least_screens=0.0 if is_measured else math.degrees(math.sqrt(_WORTH_A_LOOK)),
+        screens_follow_model=_follow_model(stage, attempt),
+        may_refract=not stay_still(attempt) if has_screens(attempt) else looks or is_early,
+    )
+
+
+def are_moving(attempt: Attempt) -> bool:
+    """Return whether the last solve has moved the screens by more than their noise."""
+    return has_screens(attempt) and attempt.solves[-1].statistics["screen_change"] > _WITHIN_NOISE
 
 
 def are_unsettled(settings: SelfcalSettings, attempt: Attempt) -> bool:
     """Return whether screens need another solve, for their first trial or for a further step."""
     solves = [each.statistics for each in attempt.solves]
-    if not (solves and solves[-1].get("screens")):
-        refinement = settings.stages[-1].solver.refinement if settings.stages else None
+    if not has_screens(attempt):
         is_untried = not any("screen_signal" in each for each in solves)
-        return bool(refinement and refinement.screens) and is_untried and should_look(attempt)
-    has_begun = sum(each.get("screens", 0) for each in solves) < _LEAST_STEPS
-    is_changing = solves[-1].get("change_significance", math.inf) > STILL_CHANGING
-    return has_begun or is_changing or attempt.spares_halos or solves[-1]["screen_change"] > _STILL
+        return is_untried and any(should_look(each, attempt) for each in settings.stages[-1:])
+    return are_moving(attempt) or solves[-1]["change_significance"] > STILL_CHANGING
 
 
-def have_nearly_settled(attempt: Attempt) -> bool:
-    """Return whether the last solve was the first small step of the screens on a deep model."""
-    steps = (each.statistics for each in attempt.solves[attempt.shallow_solves :])
-    small = [each["screen_change"] < 2 * _STILL for each in steps if each.get("screens")]
-    return any(small[-1:]) and not (any(small[:-1]) or attempt.spares_halos)
+def stay_still(attempt: Attempt) -> bool:
+    """Return whether a second step was within their noise, against a model that has gone deep."""
+    steps = [each.statistics for each in attempt.solves[-2:] if each.statistics.get("screens")]
+    return len(steps) == 2 and all(each["screen_change"] <= _WITHIN_NOISE for each in steps)
 
 
-def were_just_found(settings: SelfcalSettings, attempt: Attempt, cleaning: Cleaning) -> bool:
-    """Return whether the next round is the first after screens were found, and may spare halos.
+def have_just_settled(attempt: Attempt) -> bool:
+    """Return whether the last solve made the first step of the screens that was within noise."""
+    steps = (each.statistics for each in attempt.solves)
+    small = [each["screen_change"] <= _WITHIN_NOISE for each in steps if each.get("screens")]
+    return any(small[-1:]) and not any(small[:-1])
 
-    A model that the user gave, or that a branch has inherited, is left whole.
-    """
+
+def may_reshape_model(settings: SelfcalSettings, attempt: Attempt, cleaning: Cleaning) -> bool:
+    """Return whether a round may keep halos out. A user's model, or a parent's, is left whole."""
+    is_own = attempt.model and attempt.rounds and not (settings.anchored or settings.branch)
+    return bool(is_own and cleaning.auto_mask) and not cleaning.afresh
+
+
+def were_just_found(attempt: Attempt) -> bool:
+    """Return whether the next round is the first since a solve has found screens."""
     found = [each for each in attempt.solves if each.statistics.get("screens")]
-    if not (found and attempt.rounds and cleaning.auto_mask) or cleaning.afresh:
-        return False
-    is_new = attempt.steps.index(attempt.rounds[-1]) < attempt.steps.index(found[0])
-    return is_new and bool(attempt.model) and not (settings.anchored or settings.branch)
+    return bool(found) and attempt.steps.index(attempt.rounds[-1]) < attempt.steps.index(found[0])
 
 
 def level_of_halos(attempt: Attempt) -> float:
@@ -81,20 +155,30 @@ def level_of_halos(attempt: Attempt) -> float:
     return min(_HALO_SIGMAS * last["noise"], _HALO_SHARE * first["peak"])
 
 
-def above_halos(attempt: Attempt, cleaning: Cleaning) -> Cleaning:
-    """Return a round's settings with a mask that opens only on higher peaks, or on the model."""
+def _leave_halos(attempt: Attempt) -> bool:
+    """Return whether the last residual had errors that screens have since taken, and gain by."""
+    alike = (each for each in attempt.solves if are_alike(each.data, attempt.residual.data))
+    steps = [
+        math.inf,
+        *(e.statistics["screen_change"] for e in alike if e.statistics.get("screens")),
+    ]
+    return has_screens(attempt) and _LEAVES_HALOS < steps[-1] < steps[-3:][0]
+
+
+def above_any_halos(attempt: Attempt, cleaning: Cleaning) -> Cleaning:
+    """Return a round's settings, with a higher mask if screens are still taking halos away."""
+    if not _leave_halos(attempt):
+        return cleaning
     sigmas = _PEAK_MARGIN * level_of_halos(attempt) / (attempt.rounds[-1].statistics["noise"] or 1)
-    if sigmas <= max(cleaning.auto_mask or math.inf, _PEAK_DEPTH):
+    if sigmas <= max(cleaning.auto_mask or sigmas, _PEAK_DEPTH):
         return cleaning
     return replace(cleaning, auto_mask=sigmas, auto_threshold=_PEAK_DEPTH)
 
 
-def are_gaining(attempt: Attempt) -> bool:
-    """Return whether screens still gain by a model without halos, or have had too few steps."""
-    steps = [each.statistics for each in attempt.solves if each.statistics.get("screens")]
-    if len(steps) <= 1 + _LEAST_STEPS:
-        return bool(steps)
-    return steps[-1]["screen_change"] > _STILL and _is_falling(attempt)
+def in_one_round(cleaning: Cleaning) -> Cleaning:
+    """Return settings that reach the noise under the peaks which screens give back to sources."""
+    is_usual = cleaning.mgain == FINAL_CLEANING.mgain
+    return replace(cleaning, mgain=_DEEPER_GAIN) if is_usual else cleaning
 
 
 def most_major_cycles(stage: SelfcalStage) -> int:
@@ -108,13 +192,12 @@ def are_slow(attempt: Attempt, thermal: float) -> bool:
 
     A sample's goes on falling once they are still, but only as the model fits that sample.
     """
-    if not (attempt.solves and (solve := attempt.solves[-1]).statistics.get("screens")):
+    if not has_screens(attempt):
         return False
-    if solve.data.thin and attempt.stages and solve.statistics["screen_change"] <= _STILL:
+    if attempt.solves[-1].data.thin and attempt.stages and not are_moving(attempt):
         return False
     is_above = attempt.rounds[-1].statistics["rms"] > AT_THE_NOISE * thermal
-    has_just_deepened = len(attempt.solves) - attempt.shallow_solves < 2
-    return is_above and (has_just_deepened or _is_falling(attempt))
+    return is_above and (have_just_settled(attempt) or _is_falling(attempt))
 
 
 def _is_falling(attempt: Attempt) -> bool:

@@ -68,14 +68,15 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
         complete |= depth < safeguards.SHALLOW_ENOUGH
     # Each search sees deeper than the last, as the residual falls.
     searches = major_cycle.place in (0, 2) or attempt.has_found_outside_source
-    searches |= screening.have_nearly_settled(attempt)  # its sample shows what they leave
+    searches |= screening.have_just_settled(attempt)  # its sample shows what they leave
     is_damped = any("change" in each.statistics for each in attempt.solves)
     if attempt.is_deepening and stage.cycle.thin:
         # After a sample with holes, the first pass sees little but that sample's errors.
         # After an even one it may be the only pass, so it makes the whole step.
         searches = major_cycle.place > 0 or settings.samples_evenly
         is_damped = major_cycle.place > 0 or not settings.samples_evenly
-    mature = len(rounds) > 2 or is_deep or bool(settings.branch)
+    # A large array's PSF is so clean that its second model already has the bright sources right.
+    mature = len(rounds) > (1 if settings.wider else 2) or is_deep or bool(settings.branch)
     refinement = replace(
         refinement,
         model_moves=not is_deep,
@@ -86,12 +87,11 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
         directions=refinement.directions * mature,
         regions=refinement.regions if mature else (),
         search=refinement.search and searches and (mature or len(rounds) > 1),
-        screens=refinement.screens and screening.should_look(attempt),
         step=DAMPED_STEP if is_damped else 1,
     )
     return replace(
         solver,
-        refinement=refinement,
+        refinement=screening.with_screens(refinement, stage, attempt),
         scale=scale_of_bright_model(settings, attempt),
         model_complete=complete,
         amplitudes_in_use=attempt.has_amplitudes or bool(settings.branch),
