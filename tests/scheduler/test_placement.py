@@ -176,6 +176,14 @@ def test_the_plan_counts_the_facets_that_sparing_the_leader_gives_to_others(node
     assert busiest == facet_worker_bytes(facets, WorkerResources(1, nodes, cap, cap), 10 * MIB, MIB)
 
 
+@pytest.mark.parametrize(
+    ("nodes", "each", "leads"), [(63, 2, False), (64, 1, True), (65, 1, False)]
+)
+def test_sparing_the_leader_does_not_double_one_hosts_work(nodes, each, leads):
+    demand = FacetMemoryDemand(MIB, 0, range(64), {})
+    assert placed_alone(demand, nodes, 9500 * MIB) == (PROCESS_BYTES + each * MIB, leads)
+
+
 @pytest.mark.parametrize(("size", "leader_has_facets"), [(65536, True), (8192, False)])
 def test_64_facets_on_32_nodes_stay_within_their_plan(size, leader_has_facets):
     simulation = Simulation("karoo", 7, antennas=64, dumps=2, hours=0.001, channels=64, size=size)

@@ -211,6 +211,7 @@ def can_spare_leader(facets: int, workers: int, cap: int, facet: int, overhead: 
     """Return whether the other workers can hold a run's facets without the leader's.
 
     The planner and the coordinator both ask, so that the plan counts on what is then done.
+    With one facet for each worker they cannot, since every step would wait for the one with two.
 
     Args:
         facets: How many the run has.
@@ -219,7 +220,7 @@ def can_spare_leader(facets: int, workers: int, cap: int, facet: int, overhead: 
         facet: The bytes of one facet.
         overhead: The bytes that the run needs once on each worker.
     """
-    if workers - 1 < MIN_HOSTS:
+    if workers - 1 < MIN_HOSTS or facets == workers:
         return False
     each = math.ceil(facets / (workers - 1))
     is_comfortable = each * facet + overhead <= COMFORTABLE_SHARE * (SLACK * cap - PROCESS_BYTES)
