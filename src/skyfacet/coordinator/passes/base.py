@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, 
 from contextlib import contextmanager, nullcontext, suppress
 from contextvars import copy_context
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
 import numpy as np
@@ -59,6 +60,7 @@ from skyfacet.scheduler.schedule import (
 from skyfacet.state.cluster.identity import IdentifiedStore
 from skyfacet.state.records import LivePassProgress, WaitCause
 from skyfacet.state.runs.commits import DeposedError, FencedRun, StepEndedError
+from skyfacet.state.runs.keys import tiles_folder
 from skyfacet.state.space.room import Room
 from skyfacet.store import Ref, Store, exists
 from skyfacet.system.killable import ChildDiedError, ChildKilledError
@@ -163,6 +165,8 @@ class PassContext:
     between_steps: set[str] = field(default_factory=set)
     """The runs of which this coordinator has ended a step, and has yet to begin the next."""
     endings: dict[str, Endings] = field(default_factory=lambda: defaultdict(Endings))  # by run
+    deletions: dict[str, asyncio.Task[None]] = field(default_factory=dict)
+    """By run: the deleting of expired tiles that goes on beside its next step."""
 
 
 class Pass(ABC, Generic[S, O]):
@@ -176,7 +180,7 @@ class Pass(ABC, Generic[S, O]):
         last_homes = context.last_homes.setdefault(job.run, {})
         self._last_homes = last_homes.setdefault(schedule.plan.shard_count, {})
         self._store, self._fenced, self._room = context.store, fenced, context.room
-        self._between_steps = context.between_steps
+        self._between_steps, self._deletions = context.between_steps, context.deletions
         self._may_be_repeat = job.run not in self._between_steps
         self._between_steps.discard(job.run)
         store = context.store
@@ -293,7 +297,7 @@ class Pass(ABC, Generic[S, O]):
         ref = await self._write_at_end(self._fenced.write_manifest, manifest)
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now()) | findings
         await self._await_budget()
-        await self._discard(
+        await self._discard_beside_next_step(
             await retry_until_available(complete_step, self._fenced, ref, statistics)
         )
         if not self._fenced.run.finished:
@@ -320,6 +324,23 @@ class Pass(ABC, Generic[S, O]):
     async def _discard(self, garbage: Iterable[Ref]) -> None:
         with suppress(UnavailableError):  # the sweep will find them
             await asyncio.to_thread(self._fenced.delete, garbage)
+
+    async def _discard_beside_next_step(self, garbage: list[Ref]) -> None:
+        """Delete what the step's commit has freed, without waiting for the tiles if room is spare.
+
+        Those are nearly all of it, and no later step can write under their random keys.
+        """
+        run, folder = self.job.run, tiles_folder(self.job.run)
+        tiles = [ref for ref in garbage if ref.key.startswith(folder)]
+        size = sum(ref.size for ref in tiles)
+        if earlier := self._deletions.get(run):
+            await asyncio.wait([earlier])
+        left = partial(self._room.left_at_end, self._fenced.run, held=0, least=0)
+        if tiles and self._store.remote and await asyncio.to_thread(left) >= size:
+            garbage = [ref for ref in garbage if not ref.key.startswith(folder)]
+            self._deletions[run] = deletion = asyncio.create_task(self._discard(tiles))
+            deletion.add_done_callback(lambda _: self._deletions.pop(run, None))
+        await self._discard(garbage)
 
     @property
     def streaming(self) -> bool:
