@@ -4,7 +4,7 @@ The nodes are processes of this machine. All those of one node are stopped and r
 if other tenants had most of its cores. Each pass is timed undisturbed, and then with the starving
 from a share of it on. A share of 0 starves the node for some seconds before the pass as well, as
 an earlier step of a run would have found it. Each starved pass has a new cluster, which has not
-met the slow node yet.
+met the slow node yet. Its image is compared with the undisturbed one, and its counts are checked.
 """
 
 import argparse
@@ -62,7 +62,7 @@ def added_share(
 ) -> float:
     """Time a pass undisturbed and then starved, on a new cluster, and return what that adds."""
     with setting.scratch(arguments) as home, setting.local_service(arguments, home) as client:
-        passes = RepeatedPass(client, recipe, kind)
+        passes = RepeatedPass(client, recipe, kind, against_first=not arguments.direct)
         run, usual = passes.timed(CHECKPOINT_SECONDS)
         print(f"{kind}, undisturbed: {usual:.1f} s; {passes.verdict(run)}", flush=True)
         client.delete_run(run.id)
@@ -81,6 +81,7 @@ def main() -> None:
     add("--kinds", nargs="+", choices=KINDS, default=KINDS)
     add("--slowness", type=float, default=12, metavar="TIMES")
     add("--shares", nargs="+", type=float, default=(0, 0.1, 0.5, 0.85), help="of the pass")
+    add("--direct", action="store_true", help="check images by a direct sum, which takes minutes")
     parser.set_defaults(nodes=8, cores_per_node=1)
     arguments = parser.parse_args()
     added = [
