@@ -261,6 +261,19 @@ def test_names_avoid_slow_machines_first_and_crowded_ones_next(monkeypatch):
     assert set(used(avoid={0, 1, 2})) == {3, 4, 5}
 
 
+def test_names_keep_off_a_starved_machine_unless_that_would_crowd_a_disk():
+    osds = {number: Osd(f"host{number}", str(number), number == 5) for number in range(6)}
+    placement = ObjectNameChooser(Table(osds, [*map(list, itertools.permutations(osds, 3))]), False)
+
+    def used(*slow: str) -> set[int]:
+        drawn = itertools.count()
+        names = [f"stem{placement.choose('stem', drawn, slow=slow)}" for _ in range(100)]
+        return {osd for name in names for osd in placement.osds_of(name)}
+
+    assert used("0", "host1") == {2, 3, 4}
+    assert used("0", "1", "2") == {0, 1, 2, 3, 4}
+
+
 def test_a_wrong_key_or_pool_is_an_outage_and_never_a_missing_object(ceph, tmp_path):
     forged = tmp_path / "forged"
     forged.write_text(ceph_keys.section("client.skyfacet", ceph_keys.new_secret()))

@@ -98,6 +98,8 @@ class WorkerFleet:
         self.facet_workers: set[Worker] = set()
         self.heard: dict[str, float] = {}
         """When each node with a working member last answered."""
+        self.addresses: dict[str, str] = {}
+        """The address of each node's machine."""
         self.pinged: dict[Worker, float] = {}
         """When each member was sent a ping that it has yet to answer."""
         self.pacer = Pacer()
@@ -116,6 +118,11 @@ class WorkerFleet:
         """The facet workers that have a slow processor or a slow link."""
         nodes = self.speeds.slow(self._clock.now()).keys() | self.links.slow
         return {each for each in self.facet_workers if each.node in nodes} if nodes else set()
+
+    @property
+    def slow_machines(self) -> tuple[str, ...]:
+        """The addresses of those workers' machines, which may also hold a part of the store."""
+        return tuple(sorted({self.addresses[each.node] for each in self.sluggish}))
 
     def is_gridder_excluded(self, gridder: Worker, sick: Container[str] = ()) -> bool:
         """Return whether a gridder should get no units: its link is slow, and others can do its

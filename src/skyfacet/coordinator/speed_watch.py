@@ -35,8 +35,6 @@ class SpeedWatch:
     ) -> None:
         self.busy = False
         """Whether any pass is under way. Links are timed only then."""
-        self.addresses: dict[str, str] = {}
-        """The address of each node's machine."""
         self._fleet, self._liveness, self._clock, self._spawn = fleet, liveness, clock, spawn
         self._ring: list[Worker] = []  # the facet workers in order, for timing links
 
@@ -101,12 +99,13 @@ class SpeedWatch:
 
         They are the next by name on other machines, since two nodes of one machine have no link.
         """
-        ring, address = self._ring, self.addresses[host.node]
+        ring, addresses = self._ring, self._fleet.addresses
         place = bisect_left(ring, host)
         others = (
             each
             for each in ring[place + 1 :] + ring[:place]
-            if self.addresses[each.node] != address and each.node not in self._fleet.links.slow
+            if addresses[each.node] != addresses[host.node]
+            and each.node not in self._fleet.links.slow
         )
         peers = deque(islice(others, LINK_PEERS))
         peers.rotate(turn)

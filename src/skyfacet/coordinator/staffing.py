@@ -225,7 +225,7 @@ class Staffing:
     def _adopt_or_start_workers(self, raylet: str, node: Node, alive: Mapping[str, str]) -> None:
         """Adopt the workers that a node's roster lists, and start those that the node lacks."""
         self._raylets[raylet], self._node_of[raylet] = [], node.name
-        self.speed_watch.addresses[node.name] = node.host
+        self._fleet.addresses[node.name] = node.host
         self._await_node(node.name)
         roster = self._rosters[node.name]
         found = sorted(name for name, id in roster.items() if id == raylet)

@@ -108,6 +108,7 @@ class Job:
     model_bytes: int = 0  # for the model's images of one unit, whose samples take what is left
     packs: bool = False  # contributions cross a network, so they are sent in few bits
     relays: tuple[str, ...] = ()  # the facet workers that spread what every worker reads
+    slow_machines: tuple[str, ...] = ()  # their addresses. Facets are stored elsewhere if possible
     neighbour: str = ""  # for a gridder, the facet worker that gathers that for its node
     side_bytes: int | None = None  # the most that one unit may store: see `Reduce.SIDE_BYTES`
 

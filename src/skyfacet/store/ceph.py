@@ -26,7 +26,7 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -222,7 +222,7 @@ class CephStore:
         self._writing: dict[str, tuple[str, list[int]]] = {}  # by stripe: its key, and its OSDs
         self._entries: dict[str, tuple[_IndexEntry, float]] = {}  # by key, with when it expires
         self._lost: set[str] = set()  # stripes that have been found under `LOST_OBJECT`
-        self._is_alternative = False
+        self._is_alternative, self._slow = False, frozenset[str]()
         self._stripe_writes = TypicalRequestTime()
 
     def alternative(self) -> Self:
@@ -233,6 +233,10 @@ class CephStore:
         other = copy.copy(self)
         other._is_alternative = True
         return other
+
+    def avoid_machines(self, slow: Collection[str]) -> None:
+        """From now on, prefer to write where none of these machines takes part."""
+        self._slow = frozenset(slow)
 
     def put(self, key: str, *parts: Bytes) -> None:
         ref = ref_to(key, *parts)
@@ -415,7 +419,7 @@ class CephStore:
         avoid = {osd for other, osds in held_up if other == key for osd in osds}
         numbers, drawn, is_whole = [], itertools.count(), partial(known.is_whole, self._pool)
         for _ in range(0, size, stripe_bytes):
-            number = placement.choose(_stem(key, upload), drawn, avoid, is_whole)
+            number = placement.choose(_stem(key, upload), drawn, avoid, is_whole, self._slow)
             if number is None:
                 return None
             numbers.append(number)

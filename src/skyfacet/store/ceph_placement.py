@@ -20,7 +20,7 @@ from skyfacet.store.rados import name_hash
 TABLE_OBJECT, TABLE_ENTRY = "placement", "table"
 """Where, in the index pool, the site's launcher publishes a `Table`."""
 
-_LACKING_COST, _AVOIDED_COST, _CROWDED_COST, _REMOTE_COST = 10_000, 100, 2, 1
+_LACKING_COST, _AVOIDED_COST, _CROWDED_COST, _SLOW_COST, _REMOTE_COST = 10_000, 100, 3, 2, 1
 _MAX_TRIES, _MAX_REFUSALS = 4096, 256
 
 
@@ -48,7 +48,7 @@ class ObjectNameChooser:
         With `local_writes`, prefer those that this machine leads.
         """
         local = [number for number, osd in table.osds.items() if _is_local(osd.address)]
-        self.size = len(table.osds)
+        self.size, self._osds = len(table.osds), table.osds
         self._groups = table.groups or [[]]
         width = max(1, *map(len, self._groups))
         self._members = np.array([[*osds, *[-1] * (width - len(osds))] for osds in self._groups])
@@ -67,15 +67,20 @@ class ObjectNameChooser:
         numbers: Iterator[int],
         avoid: Collection[int] = (),
         is_whole: Callable[[str], bool] = lambda _: True,
+        slow: Collection[str] = (),
     ) -> int | None:
         """Try numbers until `stem` and the number make an object's name that Ceph places well.
 
-        The best holds fewest of the OSDs to `avoid`, then fewest crowded ones, then is local.
+        The best holds fewest of the OSDs to `avoid`, then fewest that are crowded or on the `slow`
+        machines, and then is local. Those are given by their addresses or names.
         Return None if no name is found whose group `is_whole`.
         """
         costs = self._costs.copy()
         if avoid:
             costs += _AVOIDED_COST * np.isin(self._members, list(avoid)).sum(axis=1)
+        if slow:
+            osds = [n for n, osd in self._osds.items() if osd.address in slow or osd.host in slow]
+            costs += _SLOW_COST * np.isin(self._members, osds).sum(axis=1)
         for _ in range(_MAX_REFUSALS):
             number = self._find_cheap(stem, numbers, costs)
             if is_whole(f"{stem}{number}"):

@@ -8,12 +8,13 @@ against recent ones, so a store that is merely busy is not sent everything twice
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import TypeVar
 
 from skyfacet.errors import UnavailableError
 from skyfacet.network.hedging import HedgedRequest
 from skyfacet.store import Bytes, Health, Store, as_checksummed, read_or_suspect
+from skyfacet.store.hints import avoid_machines
 from skyfacet.store.pacing import LARGE_BYTES, UNIT_BYTES, TypicalRequestTime
 
 T = TypeVar("T")
@@ -56,7 +57,7 @@ class HedgedStore:
         own queue. Its large puts get no second attempt, and its large reads take turns once they
         are slow.
         """
-        self._routes = store, alternative
+        self._routes, self._streams = (store, alternative), streams
         self._largest_hedged_put = LARGE_BYTES if streams else MAX_HEDGED_BYTES
         self._read_backlog = READ_BACKLOG_SECONDS if streams else math.inf
         self._reads, self._writes = TypicalRequestTime(), TypicalRequestTime()
@@ -87,6 +88,11 @@ class HedgedStore:
         if probe := getattr(self._routes[0], "require_working", None):
             return read_or_suspect(key, read, lambda: self._promptly(lambda _: probe()))
         return read()
+
+    def avoid_machines(self, slow: Collection[str]) -> None:
+        """Pass the hint on, unless this process streams: so many bytes must fill disks evenly."""
+        for route in () if self._streams else self._routes:
+            avoid_machines(route, slow)
 
     def keys(self, prefix: str) -> Iterator[str]:
         return self._routes[0].keys(prefix)

@@ -2,9 +2,11 @@
 
 import math
 import time
+from collections.abc import Collection
 from typing import Any
 
 from skyfacet.store import Store
+from skyfacet.store.hints import avoid_machines
 
 
 class WatchedStore:
@@ -21,6 +23,9 @@ class WatchedStore:
         """Return the seconds for which the oldest call that is under way has lasted."""
         now = time.monotonic()
         return now - min(self._begun.copy().values(), default=now)
+
+    def avoid_machines(self, slow: Collection[str]) -> None:
+        avoid_machines(self._store, slow)  # which is no answer from the store
 
     def __getattr__(self, name: str) -> Any:
         if not callable(found := getattr(self._store, name)):

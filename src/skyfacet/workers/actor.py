@@ -154,6 +154,7 @@ class WorkerActor(ABC, Generic[State]):
                 raise WorkAbandonedError
             if job.id not in self._jobs:
                 self._jobs[job.id] = self._new_state(job)
+                self._watched.avoid_machines(job.slow_machines)
                 if len(self._jobs) == 1:
                     allocator.reset_peak_memory()
                 log.info("Starting on run %s", job.run, extra={"run": job.run})

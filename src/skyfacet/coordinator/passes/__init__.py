@@ -58,6 +58,7 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         term_copies=plan.term_copies,
         packs=packs,
         relays=_relays(context.fleet, id) if packs and store.remote else (),
+        slow_machines=context.fleet.slow_machines,
     )
     if isinstance(operation, PerFacet):
         materials = await retry_until_available(operation.prepare, job, store)

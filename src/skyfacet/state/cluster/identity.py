@@ -28,7 +28,7 @@ import secrets
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import cache, partial
@@ -41,6 +41,7 @@ from skyfacet.state.cluster.users import Users
 from skyfacet.state.cluster.versions import record_format, require_known_format
 from skyfacet.state.runs import Runs
 from skyfacet.store import Bytes, Health, Store, delete_many, exists, is_in_memory, write
+from skyfacet.store.hints import avoid_machines
 from skyfacet.upgrades.earlier_nodes import UNREACHABLE_MARKS, shutting_out_earlier_nodes
 
 RECHECK_SECONDS = 30.0
@@ -446,6 +447,9 @@ class IdentifiedStore:
 
     def is_in_memory(self, key: str, offset: int) -> bool:
         return is_in_memory(self._store, key, offset)
+
+    def avoid_machines(self, slow: Collection[str]) -> None:
+        avoid_machines(self._store, slow)
 
     def keys(self, prefix: str) -> Iterator[str]:
         return self._checked().keys(prefix)
