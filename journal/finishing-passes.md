@@ -28,4 +28,4 @@ Only tiles are deleted late, because their keys are random. Another object's key
 
 - **Reading back in fewer requests.** A tile comes back in eight parts, one after another, which takes as long as writing it. But on 24 sound machines a host's threads waited only 1.4 s a step for both, three or more at a time. So it would gain about 0.2 s, and larger reads are the first to time out on a slow link.
 - **Storing beside the next step.** The next step would then work on tiles that no commit names, and a fault would undo two steps. By the same profile it gains under a second a step where no machine is starved.
-- Most of the finishing on those 24 machines was a solve's sums on their way to two facets, and not images.
+- Most of the finishing on those 24 machines was [a solve's sums](dealt-sums.md) on their way to two facets, and not images.
