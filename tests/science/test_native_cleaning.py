@@ -58,13 +58,14 @@ def test_components_are_subtracted_through_each_sub_bands_psf(planes, terms, fin
             )
 
 
-def test_listed_components_are_convolved_round_the_grid():
-    kernels, places, fluxes = noise(2, 3, 12, 12), np.array([[0, 11, 5], [7, 0, 11]]), noise(3, 3)
-    model = np.zeros((3, 12, 12))
-    model[:, *places] = fluxes
-    true = scipy.fft.ifft2((scipy.fft.fft2(kernels) * scipy.fft.fft2(model)).sum(axis=1)).real
-    found = _native.convolve_listed(kernels, places, fluxes, np.indices((12, 12)).reshape(2, -1))
-    assert reference.error(found.reshape(true.shape), true) < 1e-6
+@pytest.mark.parametrize(("side", "share"), [(3, 1), (12, 1), (40, 1), (40, 0.7)])
+def test_listed_components_are_convolved_round_the_grid(side, share):
+    kernels, dice = noise(2, 3, side, side), np.random.default_rng(side)
+    model = noise(3, side, side) * (dice.random((side, side)) < 0.3)
+    places, targets = np.nonzero(model[0]), np.nonzero(dice.random((side, side)) < share)
+    true = scipy.fft.ifft2((np.fft.fft2(kernels) * np.fft.fft2(model.astype(float))).sum(axis=1))
+    found = _native.convolve_listed(kernels, places, model[:, *places], targets)
+    assert reference.error(found, true.real[:, *targets]) < 2e-6
 
 
 def test_gaussians_within_an_outline_solve_their_equations():

@@ -42,7 +42,7 @@ _FAINTEST = 0.5  # likewise
 _WORSE = 1.5  # times the misfit that cleaning left, which shows that the sky outside is not empty
 _SWEEPS = 2  # a source's outline grows with what the first sweep gives it
 _STALE = 0.02  # of the misfit's square: once sources with so much are fitted, it is measured again
-_PAIRS = 8  # twice the direct sums, for each point of the grid, that take as long as its transforms
+_PAIRS = 32  # of places, for each point of the grid: their sums take as long as its transforms
 _ITERATIONS, _TOLERANCE = 100, 1e-5  # of conjugate gradients
 
 

@@ -115,25 +115,38 @@ void mix_planes(const MixTask& task) {
     }
 }
 
+// Targets that are side by side in a row share a vector, whose values of a kernel are then side by side too.
 void convolve_listed(const ListedTask& task) {
-  const int side = task.side, count = task.count;
-  const int *const rows = task.places, *const columns = rows + count;
-  std::vector<int> offsets(count);
-  int* const lags = offsets.data();
-  for (int target = 0; target < task.target_count; ++target) {
-    const int y = task.targets[target], x = task.targets[task.target_count + target];
-#pragma omp simd
-    for (int k = 0; k < count; ++k) lags[k] = (y - rows[k] + (y < rows[k] ? side : 0)) * side + x - columns[k] + (x < columns[k] ? side : 0);
+  constexpr int COUNT = singles::COUNT, CHAINS = 4;  // of sums, so that none waits for the last
+  const int side = task.side, count = task.count, targets = task.target_count;
+  const int *const rows = task.places, *const columns = rows + count, *const y = task.targets, *const x = y + targets;
+  std::vector<std::pair<int, int>> lags(count);
+  for (int first = 0, length; first < targets; first += length) {
+    for (length = 1; length < COUNT && first + length < targets; ++length)
+      if (y[first + length] != y[first] || x[first + length] != x[first] + length) break;
+    for (int k = 0; k < count; ++k) {
+      const int down = y[first] - rows[k], across = x[first] - columns[k];
+      lags[k] = {(down < 0 ? down + side : down) * side, across < 0 ? across + side : across};
+    }
     for (int plane = 0; plane < task.planes; ++plane) {
-      double sum = 0;
+      singles::Vector sums[CHAINS] = {};
       for (int term = 0; term < task.terms; ++term) {
         const float *const kernel = task.kernels + size_t(plane * task.terms + term) * side * side, *const fluxes = task.fluxes + term * count;
-        float own = 0;
-#pragma omp simd reduction(+ : own)
-        for (int k = 0; k < count; ++k) own += kernel[lags[k]] * fluxes[k];
-        sum += own;
+        for (int k = 0; k < count; k += CHAINS)
+          each_constant<CHAINS>([&](auto chain) INLINE_LAMBDA {
+            if (k + chain >= count) return;
+            const auto [row, column] = lags[k + chain];
+            const float* values = kernel + row + column;
+            float wrapped[COUNT];
+            if (column + COUNT > side) {
+              for (int lane = 0, at = column; lane < COUNT; ++lane, at = at + 1 < side ? at + 1 : 0) wrapped[lane] = kernel[row + at];
+              values = wrapped;
+            }
+            sums[chain] += fluxes[k + chain] * *(const singles::Unaligned*)values;
+          });
       }
-      task.out[plane * task.target_count + target] = sum;
+      const singles::Vector total = sums[0] + sums[1] + sums[2] + sums[3];
+      for (int lane = 0; lane < length; ++lane) task.out[plane * targets + first + lane] = total[lane];
     }
   }
 }

@@ -18,16 +18,19 @@ inline __attribute__((always_inline)) Vector some_of(const float* values, int co
 }
 
 // Takes a vector of components to the sub-bands, through each one's PSF, and on to the polynomials, in registers.
-// `at` and `to` count floats, within a plane of the components and of the residual.
-template <int TERMS, bool Whole>
+// `at` and `to` count floats, within a plane of the components and of the residual. `OfTerms` says that
+// there are as many planes as terms.
+template <int TERMS, bool OfTerms, bool Whole>
 inline __attribute__((always_inline)) void subtract_cells(const PsfTask& task, ptrdiff_t at, ptrdiff_t to, int count,
                                                           const Vector& shares, Vector& wanted, Vector& made) {
   const ptrdiff_t cells = ptrdiff_t(task.rows) * task.columns, plane = 2 * ptrdiff_t(task.residual_rows) * task.residual_columns;
   const auto own = [&](int k) INLINE_LAMBDA { return some_of<Whole>(task.components + 2 * k * cells + at, count); };
-  Vector dirty[TERMS] = {};
+  Vector dirty[TERMS] = {}, held[TERMS];
+  if constexpr (OfTerms) each_constant<TERMS>([&](auto k) INLINE_LAMBDA { held[k] = own(k); });
   for (int band = 0; band < task.bands; ++band) {
     Vector seen{};
-    for (int k = 0; k < task.planes; ++k) seen += task.to_bands[band * task.planes + k] * own(k);
+    if constexpr (OfTerms) each_constant<TERMS>([&](auto k) INLINE_LAMBDA { seen += task.to_bands[band * TERMS + k] * held[k]; });
+    else for (int k = 0; k < task.planes; ++k) seen += task.to_bands[band * task.planes + k] * own(k);
     const Vector psf = some_of<Whole>(task.psfs + band * cells + at / 2, count / 2);
     seen *= shuffled(psf, psf, [](int lane) { return lane / 2; });
     each_constant<TERMS>([&](auto term) INLINE_LAMBDA { dirty[term] += task.from_bands[term * task.bands + band] * seen; });
@@ -35,15 +38,16 @@ inline __attribute__((always_inline)) void subtract_cells(const PsfTask& task, p
   each_constant<TERMS>([&](auto term) INLINE_LAMBDA {
     float* const residual = task.residual + term * plane + to;
     const Vector before = some_of<Whole>(residual, count), after = before - dirty[term];
-    if (task.planes == TERMS) {
-      const Vector weight = own(term) * shares;
+    if constexpr (OfTerms) {
+      const Vector weight = held[term] * shares;
       wanted += weight * (before * task.scale), made += weight * (dirty[term] * task.scale);
     }
-    std::memcpy(residual, &after, (Whole ? COUNT : count) * sizeof(float));
+    if constexpr (Whole) *(Unaligned*)residual = after;
+    else std::memcpy(residual, &after, count * sizeof(float));
   });
 }
 
-template <int TERMS>
+template <int TERMS, bool OfTerms>
 std::pair<double, double> subtract_terms(const PsfTask& given) {
   const PsfTask task = given;  // which no store can then change
   const int width = 2 * task.columns;
@@ -57,9 +61,9 @@ std::pair<double, double> subtract_terms(const PsfTask& given) {
     Vector wanted{}, made{};
     for (int x = 0; x < width; x += COUNT)
       if (x + COUNT <= width && at + x + 2 * COUNT <= end)  // since a whole vector of the PSFs is loaded too
-        subtract_cells<TERMS, true>(task, at + x, to + x, COUNT, x ? inner : outer, wanted, made);
+        subtract_cells<TERMS, OfTerms, true>(task, at + x, to + x, COUNT, x ? inner : outer, wanted, made);
       else
-        subtract_cells<TERMS, false>(task, at + x, to + x, std::min(COUNT, width - x), x ? inner : outer, wanted, made);
+        subtract_cells<TERMS, OfTerms, false>(task, at + x, to + x, std::min(COUNT, width - x), x ? inner : outer, wanted, made);
     sums.first += sum_of(wanted), sums.second += sum_of(made);
   }
   return sums;
@@ -68,7 +72,7 @@ std::pair<double, double> subtract_terms(const PsfTask& given) {
 std::pair<double, double> subtract_dirty(const PsfTask& task) {
   std::pair<double, double> sums;
   each_constant<MOST_TERMS + 1, 1>([&](auto terms) {
-    if (task.terms == terms) sums = subtract_terms<terms>(task);
+    if (task.terms == terms) sums = task.planes == terms ? subtract_terms<terms, true>(task) : subtract_terms<terms, false>(task);
   });
   return sums;
 }
