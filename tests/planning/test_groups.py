@@ -9,9 +9,19 @@ import pytest
 from skyfacet.data.parts import ChunkPart
 from skyfacet.operations.density import WeighingMemory
 from skyfacet.operations.invert import CorrectingMemory
-from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, groups, make_plan, parts
+from skyfacet.planning import (
+    ExtraPassWork,
+    PlanOptions,
+    WorkerResources,
+    boxes,
+    groups,
+    make_plan,
+    parts,
+    units,
+)
 from skyfacet.planning.planner import GridderMemoryError
 from skyfacet.simulate import Simulation
+from skyfacet.system import threads
 from skyfacet.transform import Unit
 
 RESOURCES = WorkerResources(64, 16, 2**31, 2**32)
@@ -98,6 +108,16 @@ def test_narrow_chunks_that_cross_are_not_merged_into_a_wide_group(simulation):
     crossing["low"] = -crossing["high"]
     assert merged(simulation, [crossing]).sizes.max() == 1
     assert merged(simulation, [crossing[::2]]).sizes.max() > 1
+
+
+def test_a_plan_is_the_same_on_any_number_of_cores(simulation, monkeypatch):
+    monkeypatch.setattr(boxes, "_BLOCK", 500)
+    monkeypatch.setattr(units, "_UNITS_AT_ONCE", 8)
+    plans = []
+    for cores in (1, 4):
+        monkeypatch.setattr(threads, "usable_cores", lambda cores=cores: cores)
+        plans.append(make_plan(simulation.image, pages_of(simulation), RESOURCES))
+    assert plans[0].unit_count > 16 and plans[0].encode() == plans[1].encode()
 
 
 def test_the_table_is_never_held_whole(simulation):

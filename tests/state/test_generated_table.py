@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from skyfacet.data import ordering
+from skyfacet.data.selection import Selection
 from skyfacet.simulate import Simulation
-from skyfacet.state.chunks import sources
+from skyfacet.state.chunks import sources, views
 from skyfacet.state.chunks.table_sample import TableSample
+from skyfacet.state.records import Observation
 
 DUMPS = 6
 
@@ -39,3 +41,18 @@ def test_a_sample_of_it_opens_the_chunks_that_it_describes(simulation):
     sample = TableSample(sources._GeneratedChunkSource(simulation), stands_for=2, count=40)
     for index, summary in enumerate(sample.page(0)[1]):
         assert sample.chunk(index).weight_sum == summary["weight_sum"]
+
+
+@pytest.mark.parametrize(("most", "reads"), [(10**6, 2), (0, 3)])
+def test_a_thinned_view_is_planned_without_reading_the_table_again(
+    simulation, most, reads, monkeypatch
+):
+    monkeypatch.setattr(views, "_KEPT_SUMMARIES", most)
+    source, passes = sources._GeneratedChunkSource(simulation), []
+    whole, summaries = source.footprints(), source.summaries
+    monkeypatch.setattr(source, "summaries", lambda: passes.append(1) or summaries())
+    own = Observation("a", "a", "ann", simulation.pointing, "a", accepted=simulation.tally())
+    thin = views.View.choose([own], [source], Selection()).thinned([(0, np.inf)], 3)
+    chosen = [thin.locate(each)[1] for each in range(thin.observation.accepted.chunks)]
+    assert np.array_equal(thin.footprints(), whole[chosen]) and len(chosen) < len(whole) / 2
+    assert len(passes) == reads

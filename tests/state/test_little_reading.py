@@ -1,5 +1,6 @@
 """What only wants a little of a vast plan, table or run reads only that little."""
 
+import threading
 from dataclasses import replace
 
 import numpy as np
@@ -72,3 +73,14 @@ def test_a_unit_reads_only_its_own_locations_of_a_long_table():
         assert table.with_location(index, bytes) == bytes(rows["location"][index])
     assert (store.reads, store.read_bytes) == (20, 40 * (ROW["location"].itemsize + 8))
     assert table.with_location(7, bytes) == bytes(rows["location"][7])
+
+
+def test_a_remote_store_is_asked_for_many_pages_of_a_table_at_once(monkeypatch):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", 2)
+    store, together = CountingStore(), threading.Barrier(16, timeout=60)
+    rows = np.frombuffer(np.random.default_rng(2).bytes(64 * ROW.itemsize), ROW)
+    pages = [chunk_table.write_page(store, "id", *each) for each in enumerate(np.split(rows, 32))]
+    table, get = ChunkTable(store, chunk_table.write_table(store, "id", pages)), store.get
+    monkeypatch.setattr(CountingStore, "remote", True)
+    monkeypatch.setattr(store, "get", lambda *arguments: (together.wait(), get(*arguments))[1])
+    assert b"".join(map(bytes, table.summaries())) == rows["summary"].tobytes()

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.spectra import band_of
 from skyfacet.errors import BadInputError
+from skyfacet.system.threads import on_several_cores
 from skyfacet.transform._native import BLOCK, TILE
 from skyfacet.transform.layout import Faceting
 from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
@@ -29,6 +30,9 @@ of the image's sub-bands."""
 AXES = 7
 
 Floats = NDArray[np.float64]
+
+THREADS = 6
+"""The most that work on one vast table at once. See journal/planning-on-several-cores.md."""
 
 _COUNTS = 8
 _BLOCK = 2**16  # footprints converted at a time, so that a vast table needs little scratch
@@ -136,9 +140,16 @@ class UvBoundingBoxes:
 
         `starts` gives where each group begins in `order`.
         """
-        bounds = [np.maximum.reduceat(row.take(order), starts) for row in self.bounds]
-        counts = [np.add.reduceat(row.take(order), starts, dtype=float) for row in self.counts]
-        return type(self)(np.array(bounds, float), np.array(counts))
+        places, fields = order.astype(np.intp, copy=False), len(self.bounds)
+
+        def merge(field: int) -> NDArray[np.floating]:
+            if field < fields:
+                return np.maximum.reduceat(self.bounds[field].take(places), starts)
+            return np.add.reduceat(self.counts[field - fields].take(places), starts, dtype=float)
+
+        threads = THREADS if len(order) > _BLOCK else 1
+        rows = list(on_several_cores(merge, range(fields + len(self.counts)), threads))
+        return type(self)(np.array(rows[:fields], float), np.array(rows[fields:]))
 
 
 def chunk_boxes(
@@ -159,12 +170,15 @@ def chunk_boxes(
     boxes = UvBoundingBoxes(
         np.empty((2 * AXES, count), np.float32), np.empty((_COUNTS, count), np.float32)
     )
-    for first in range(0, count, _BLOCK):
+
+    def fill(first: int) -> None:
         own = slice(first, first + _BLOCK)
         block = _footprints_to_boxes(
             faceting, footprints[own], 1 if chunks is None else chunks[own], band_edges
         )
         boxes.bounds[:, own], boxes.counts[:, own] = block.bounds, block.counts
+
+    list(on_several_cores(fill, range(0, count, _BLOCK), THREADS))
     return boxes
 
 

@@ -17,6 +17,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning.estimates import estimated_bytes
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
 from skyfacet.planning.request import ExtraPassWork, LargestChunk, WorkerResources
+from skyfacet.system.threads import on_several_cores
 
 MIN_GROUPS = 100_000
 """The number of chunks up to which the planner takes them singly, and not in groups."""
@@ -24,6 +25,7 @@ MIN_GROUPS = 100_000
 MAX_GROUP_CHUNKS = 48
 
 CHUNKS_AT_ONCE = 2**21
+_BATCHES_AT_ONCE = 3  # of about 300 MB each, while the next is being read
 
 # The curve's unit is 2 cells of a grid that is not oversampled, or a sixteenth of a turn of the w
 # term at the image's corner. The middles of a group's chunks lie within 2^7 of those.
@@ -83,17 +85,14 @@ class ChunkGroups:
             single: So many of the first chunks, within one batch, stay alone and in order.
             too_broad: A further limit on the groups.
         """
-        footprints, sizes = [np.empty(0, FOOTPRINT)], [np.empty(0, np.uint8)]
-        chunks, count, visibilities = [np.empty(0, np.uint32)], 0, 0
-        largest = LargestChunk()
-        for batch in batches(pages):
-            largest = largest.including(batch)
-            visibilities += int(np.multiply(batch["rows"], batch["channels"], dtype=np.int64).sum())
+
+        def merge_batch(numbered: tuple[int, NDArray[np.void]]) -> ChunkGroups:
+            count, batch = numbered
+            visibilities = int(np.multiply(batch["rows"], batch["channels"], dtype=np.int64).sum())
             max_size = min(-(-(count + len(batch)) // MIN_GROUPS), MAX_GROUP_CHUNKS)
             kept = min(0 if count else single, len(batch)) if max_size > 1 else len(batch)
-            footprints.append(batch[:kept].copy())
-            sizes.append(np.ones(kept, np.uint8))
-            chunks.append(np.arange(count, count + kept, dtype=np.uint32))
+            footprints, sizes = [batch[:kept].copy()], [np.ones(kept, np.uint8)]
+            chunks = [np.arange(count, count + kept, dtype=np.uint32)]
             if kept < len(batch):
                 order, starts = _neighbours(image, batch[kept:], max_size, duties)
                 for own, edges in _in_blocks(order, starts):
@@ -103,9 +102,21 @@ class ChunkGroups:
                     footprints.append(found[0])
                     sizes.append(found[1])
                 chunks.append((count + kept + order).astype(np.uint32))
-            count += len(batch)
-        joined = _joined(footprints), np.concatenate(sizes), np.concatenate(chunks)
-        return cls(*joined, visibilities, largest)
+            joined = _joined(footprints), np.concatenate(sizes), np.concatenate(chunks)
+            return cls(*joined, visibilities, LargestChunk().including(batch))
+
+        numbered = _after_counts(batches(pages))
+        return cls._end_to_end(list(on_several_cores(merge_batch, numbered, _BATCHES_AT_ONCE)))
+
+    @classmethod
+    def _end_to_end(cls, parts: list["ChunkGroups"]) -> Self:
+        return cls(
+            _joined([np.empty(0, FOOTPRINT), *(each.footprints for each in parts)]),
+            np.concatenate([np.empty(0, np.uint8), *(each.sizes for each in parts)]),
+            np.concatenate([np.empty(0, np.uint32), *(each.chunks for each in parts)]),
+            sum(each.visibilities for each in parts),
+            LargestChunk(*map(max, zip(LargestChunk(), *(e.largest for e in parts), strict=True))),
+        )
 
     def chunks_of(self, groups: NDArray[np.integer]) -> NDArray[np.uint32]:
         """List the chunks of all the groups, taken in this order."""
@@ -149,6 +160,14 @@ def batches(pages: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
                 yield batch
     if waiting:
         yield _joined(waiting)
+
+
+def _after_counts(tables: Iterable[NDArray[np.void]]) -> Iterator[tuple[int, NDArray[np.void]]]:
+    """Yield each table after the number of rows in those before it."""
+    count = 0
+    for table in tables:
+        yield count, table
+        count += len(table)
 
 
 def _joined(pages: list[NDArray[np.void]]) -> NDArray[np.void]:

@@ -26,6 +26,7 @@ MAX_READS = 1024
 """The most suspect chunks that are read, apart from those with a wild w, which all are."""
 
 _TYPICAL_CHUNKS = 10_000
+_CHUNKS_IN_CACHE = 2**13
 
 
 def trim_outlier_rows(
@@ -75,10 +76,13 @@ def _largest_coordinates(
 
     Both are 0 if it is off the grid.
     """
-    low, high = footprints["low"].T, footprints["high"].T
-    touches = (np.maximum(low[0], low[1]) < edge) & (np.minimum(high[0], high[1]) > -edge)
-    u, v, w = (np.where(touches, np.maximum(-low[axis], high[axis]), 0) for axis in range(3))
-    return np.maximum(u, v), w
+    breadth, depth = np.empty((2, len(footprints)), np.float32)
+    for own in (slice(i, i + _CHUNKS_IN_CACHE) for i in range(0, len(depth), _CHUNKS_IN_CACHE)):
+        low, high = footprints["low"][own].T, footprints["high"][own].T
+        touches = (np.maximum(low[0], low[1]) < edge) & (np.minimum(high[0], high[1]) > -edge)
+        u, v, w = (np.where(touches, np.maximum(-low[axis], high[axis]), 0) for axis in range(3))
+        breadth[own], depth[own] = np.maximum(u, v), w
+    return breadth, depth
 
 
 def _on_grid(sampling: Sampling, image: ImageGeometry) -> NDArray[np.bool_]:

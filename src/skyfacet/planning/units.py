@@ -11,10 +11,11 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.planning.boxes import AXES, RADIUS, SLAB, SLOPE, Floats, UvBoundingBoxes
+from skyfacet.planning.boxes import AXES, RADIUS, SLAB, SLOPE, THREADS, Floats, UvBoundingBoxes
 from skyfacet.planning.costs import CostModel
 from skyfacet.planning.folding import sweep_ranks
 from skyfacet.planning.gridder_memory import UnitLimits
+from skyfacet.system.threads import on_several_cores
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
 from skyfacet.transform.towers import MAX_TO_SORT
@@ -200,7 +201,11 @@ class WorkUnitCutter:
         sample = units.sampled(max(_MIN_TRIAL_CHUNKS, _TRIAL_CHUNKS // count))
         stands_for = units.sizes / sample.sizes
         batches = np.array_split(np.arange(count), -(-count // _UNITS_AT_ONCE))
-        cuts = [self._best_cuts(sample.take(own), stands_for[own], balance) for own in batches]
+        cuts = on_several_cores(
+            lambda own: self._best_cuts(sample.take(own), stands_for[own], balance),
+            batches,
+            THREADS,
+        )
         axes, places = (
             np.concatenate(each).repeat(units.sizes) for each in zip(*cuts, strict=True)
         )

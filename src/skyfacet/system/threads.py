@@ -11,7 +11,10 @@ from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from contextvars import ContextVar, copy_context
 from functools import partial
+from itertools import chain, islice
 from typing import TypeVar
+
+from skyfacet.system.machine import usable_cores
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -73,3 +76,14 @@ def overlapping(work: Callable[[T], U], items: Iterable[T], most: int) -> Iterat
             begun.append(threads.submit(copy_context().run, work, item))
         while begun:
             yield begun.popleft().result()
+
+
+def on_several_cores(work: Callable[[T], U], items: Iterable[T], most: int) -> Iterator[U]:
+    """Do as `overlapping` does for work that computes. One item, or one core, needs no threads."""
+    first = list(islice(items := iter(items), 2))
+    count = min(most, usable_cores()) if min(most, len(first)) > 1 else 1
+    items = chain(iter(first), items)  # which lets go of the first two once it is past them
+    if count < 2:
+        return map(work, items)
+    # An item is taken out of its list, so that no thread still holds it once its result has come.
+    return overlapping(lambda held: work(held.pop()), ([each] for each in items), count)

@@ -89,7 +89,8 @@ def choose_thinned_chunks(
     in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
     fewest = int(min(filter(None, in_bands), default=1))
     spare = max(1, antennas // _ENOUGH_BASELINES)
-    by_block = np.split(np.argsort(blocks, kind="stable"), counts.cumsum())
+    numbers = distinct.searchsorted(blocks).astype(np.min_scalar_type(len(distinct)))
+    by_block = np.split(np.argsort(numbers, kind="stable"), counts.cumsum())  # a radix sort
     kept = _every(factor := max(1, min(most, fewest * spare)), by_block)
     while times is not None and factor > fewest and not _spans_all(times[kept], times):
         kept = _every(factor := max(factor // 2, fewest), by_block)
@@ -108,5 +109,6 @@ def _every(factor: int, by_block: list[NDArray[np.intp]]) -> NDArray[np.bool_]:
 
 def _spans_all(spans: NDArray[np.float64], times: NDArray[np.float64]) -> bool:
     """Tell whether each of some times lies in one of these [span, (first, last)]."""
-    (starts, ends), times = np.sort(spans, axis=0).T, np.unique(times)
+    differs = (times[1:, 0] != times[:-1, 0]) | (times[1:, 1] != times[:-1, 1])
+    (starts, ends), times = np.sort(spans, axis=0).T, np.r_[times[:1], times[1:][differs]]
     return bool((starts.searchsorted(times, "right") > ends.searchsorted(times)).all())

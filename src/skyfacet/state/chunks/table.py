@@ -49,6 +49,7 @@ from skyfacet.store import (
     reading,
     write,
 )
+from skyfacet.system.threads import overlapping
 
 T = TypeVar("T")
 
@@ -58,6 +59,7 @@ FORMAT_VERSION = 3
 """The version of the chunk table's format. Raise it with any change to a row or a footprint."""
 
 PAGE_ROWS = 4096
+_PAGES_AT_ONCE = 16  # that are asked of a remote store, where the true run has 18,000
 
 _CHECKED_LOCATION = np.dtype([("location", LOCATION), ("checksum", "<u8")])
 _BLOCK_ROWS = 512  # locations that are read at once
@@ -282,7 +284,10 @@ class ChunkTable:
         """Yield every chunk's footprint, times and weight as `SUMMARY` records, a page
         at a time.
         """
-        return map(self.summaries_in, range(len(self._pages)))
+        numbers = range(len(self._pages))
+        if self._store.remote and len(numbers) > _PAGES_AT_ONCE:
+            return overlapping(self.summaries_in, numbers, _PAGES_AT_ONCE)
+        return map(self.summaries_in, numbers)
 
     def summaries_in(self, page: int) -> NDArray[np.void]:
         return np.frombuffer(read(self._store, self._pages[page]), SUMMARY)

@@ -42,6 +42,7 @@ from skyfacet.store import RangeReader, Store, read_ranges, read_shared
 
 _BLOCK_BITS = 4096
 _READERS = 16
+_KEPT_SUMMARIES = 6_000_000  # of a thinned view, which take 530 MB
 _WIDENING_BYTES = 24  # for a sample in double precision, and for the wider one that is made of it
 
 
@@ -99,6 +100,7 @@ class View(ChunkSource):
         """
         self.observation = observation
         self._sources, self._read_picks, self._doubles = sources, picks, doubles
+        self._kept: list[tuple[int, NDArray[np.void]]] = []  # its `_selected_summaries`
         self._starts = [0, *accumulate(member.accepted.chunks for member in observation.members)]
 
     @property
@@ -204,6 +206,8 @@ class View(ChunkSource):
         picks[picks.copy()] = np.concatenate(kept)
         bits = _compress_mask(picks)
         view = View(self.observation, self._sources, lambda: bits)
+        if np.count_nonzero(picks) <= _KEPT_SUMMARIES:  # or planning reads the whole table again
+            view._kept = list(view._selected_summaries())
         accepted = sum(
             (tally_of(summaries) for _, summaries in view._selected_summaries()), Tally()
         )
@@ -316,6 +320,9 @@ class View(ChunkSource):
 
     def _selected_summaries(self) -> Iterator[tuple[int, NDArray[np.void]]]:
         """Yield the selected chunks' summaries in batches, each with its observation's number."""
+        if self._kept:
+            yield from self._kept
+            return
         picks, start = self._selection_mask(), 0
         for member, source in enumerate(self._sources):
             for summaries in source.summaries():
