@@ -134,7 +134,7 @@ def main() -> None:
     starved, costs = hardware.node_names[10::-1][: arguments.machines], _costs(run, table, kind)
     _trials.append(Trial(run, table, hardware, STAGES[kind], costs, starved, arguments.times))
     gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
-    logging.disable(logging.WARNING)
+    logging.disable(logging.ERROR)  # which has the calls that the cutting short leaves
     with ProcessPoolExecutor(usable_cores(), multiprocessing.get_context("fork")) as pool:
         usual = pool.submit(_seconds, None).result()
         print(f"{kind}, undisturbed: {usual:.1f} s", flush=True)

@@ -10,6 +10,7 @@ from skyfacet.scheduler.messages import (
     UnitGriddedReport,
     Worker,
 )
+from skyfacet.scheduler.moves import move_facets_off_slow_workers
 from tests.support.plans import GIB, plan_of
 
 HOSTS = [Worker(f"host{number:03}", f"n{number}", 4 * GIB) for number in range(100)]
@@ -30,7 +31,7 @@ def moved_after(complaints: dict[Worker, int]) -> set[int]:
     for host, count in complaints.items():
         for gridder in GRIDDERS[-count:]:
             schedule.cuts.report(gridder, host, 0.0)
-    schedule.move_facets_off_slow_worker([], set(HOSTS), len(GRIDDERS), 1.0)
+    move_facets_off_slow_workers(schedule, [], set(HOSTS), len(GRIDDERS), 1.0)
     return schedule.facets.away
 
 
@@ -78,7 +79,7 @@ def test_a_precaution_waits_until_its_facet_can_be_saved(store: str) -> None:
     [slow] = schedule.facets.on(HOSTS[0])
 
     def is_moved(now: float) -> bool:
-        return bool(schedule.move_facets_off_slow_worker([], set(HOSTS), UNITS, now, HOSTS[:1]))
+        return bool(move_facets_off_slow_workers(schedule, [], set(HOSTS), UNITS, now, HOSTS[:1]))
 
     stream(schedule, range(50))
     assert is_moved(60.0)

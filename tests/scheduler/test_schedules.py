@@ -24,6 +24,7 @@ from skyfacet.scheduler.messages import (
     UnitPredictedReport,
     Worker,
 )
+from skyfacet.scheduler.moves import move_facets_off_slow_workers, rebalance
 from skyfacet.scheduler.placement import assign_facets_to_workers
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.residual import ResidualSchedule
@@ -339,7 +340,7 @@ class TestInvert:
         unit = grid(schedule, G1).unit
         deliver(schedule, A)
         cut(schedule, B)
-        schedule.move_facets_off_slow_worker([], {A, B}, 3, 0.0)
+        move_facets_off_slow_workers(schedule, [], {A, B}, 3, 0.0)
         assert feed(schedule, G1) is None
         assert grid(schedule, G2).unit == unit
         assert not schedule.take_offers(A)
@@ -349,7 +350,7 @@ class TestInvert:
         schedule = inverting()
         grid(schedule, G1), grid(schedule, G2)
         cut(schedule, B)
-        schedule.move_facets_off_slow_worker([], {A, B}, 3, 0.0)
+        move_facets_off_slow_workers(schedule, [], {A, B}, 3, 0.0)
         assert schedule.facets.homeless == {2, 3}
         assert feed(schedule, G1)
 
@@ -363,7 +364,7 @@ class TestInvert:
         for now in range(7):
             deliver(schedule, *working)
             schedule.tick(now)
-            schedule.move_facets_off_slow_worker([], {A, B}, 2, now)
+            move_facets_off_slow_workers(schedule, [], {A, B}, 2, now)
         assert {
             action.incarnation.facet for action in taken(schedule, SaveCheckpointOrder)
         } == moved
@@ -378,14 +379,14 @@ class TestMoving:
     @pytest.mark.parametrize(("joined", "moved"), [([], set()), ([C], set()), ([C, D], {1, 3})])
     def test_facets_spread_to_new_workers_if_the_busiest_gains(self, joined, moved) -> None:
         schedule = predicting(4)
-        schedule.rebalance([], {A, B, *joined}, 10.0)
+        rebalance(schedule, [], {A, B, *joined}, 10.0)
         assert schedule.facets.homeless == moved
 
     def test_a_facet_is_saved_before_it_makes_way(self) -> None:
         schedule = inverting()
         grid(schedule, G1)
         deliver(schedule, A, B)
-        schedule.rebalance([], {A, B, self.C, self.D}, 10.0)
+        rebalance(schedule, [], {A, B, self.C, self.D}, 10.0)
         assert not schedule.facets.homeless
         for action in taken(schedule, SaveCheckpointOrder):
             schedule.checkpoint_to_commit(action.incarnation, (REF,), np.arange(20) < 1)
@@ -405,32 +406,32 @@ class TestMoving:
             deliver(schedule, self.C)
             grid(schedule, G1, now), grid(schedule, G2, now)
             schedule.tick(now)
-            schedule.move_facets_off_slow_worker([], {A, self.C}, 2, now)
+            move_facets_off_slow_workers(schedule, [], {A, self.C}, 2, now)
         assert not schedule.facets.away
 
     def test_facets_stay_if_the_new_workers_have_no_room(self) -> None:
         schedule = predicting(4)
-        schedule.rebalance([], {A, B, *(w._replace(memory=1) for w in (self.C, self.D))}, 10.0)
+        rebalance(schedule, [], {A, B, *(w._replace(memory=1) for w in (self.C, self.D))}, 10.0)
         assert not schedule.facets.homeless
 
     def test_probes_cannot_crowd_the_facets_onto_ever_fewer_workers(self) -> None:
         schedule, workers = predicting(4), {A, B, self.C, self.D}
-        schedule.move_facets_off_slow_worker([], workers, 2, 0.0, sluggish={B})
+        move_facets_off_slow_workers(schedule, [], workers, 2, 0.0, sluggish={B})
         schedule.place({self.C: [2, 3]})
         for facet in (2, 3):
             schedule.on_facet_loaded(schedule.facets.current[facet])
-        schedule.move_facets_off_slow_worker([], workers, 2, 1.0, sluggish={self.C})
+        move_facets_off_slow_workers(schedule, [], workers, 2, 1.0, sluggish={self.C})
         assert not schedule.facets.homeless
 
     def test_a_sluggish_worker_is_relieved_and_not_soon_used_again(self) -> None:
         schedule = predicting(4)
-        schedule.move_facets_off_slow_worker([], {A, B}, 2, 0.0, sluggish={B})
+        move_facets_off_slow_workers(schedule, [], {A, B}, 2, 0.0, sluggish={B})
         schedule.place({A: [2, 3]})
         for facet in (2, 3):
             schedule.on_facet_loaded(schedule.facets.current[facet])
-        schedule.rebalance([], {A, B}, 100.0)
+        rebalance(schedule, [], {A, B}, 100.0)
         assert not schedule.facets.homeless
-        schedule.rebalance([], {A, B}, 130.0)
+        rebalance(schedule, [], {A, B}, 130.0)
         assert schedule.facets.homeless == {2, 3}
 
 
@@ -726,7 +727,7 @@ class TestWaitingEnds:
         schedule.place(assign_facets_to_workers(demand, [], workers))
         for each in list(schedule.facets.current.values()):
             schedule.on_facet_loaded(each)
-        schedule.rebalance([], workers, 10.0, leader)
+        rebalance(schedule, [], workers, 10.0, leader)
         assert not schedule.facets.homeless
 
     def test_a_host_steps_aside_if_every_gridder_sits_out(self) -> None:

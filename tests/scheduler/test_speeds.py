@@ -8,8 +8,9 @@ import pytest
 from skyfacet.scheduler.dispatch import choose_run_and_unit
 from skyfacet.scheduler.invert import InvertSchedule, SaveCheckpointOrder
 from skyfacet.scheduler.messages import DeliveryReport, UnitCoreTime, UnitGriddedReport, Worker
+from skyfacet.scheduler.moves import SHORT_PASS_SECONDS, move_facets_off_slow_workers, rebalance
 from skyfacet.scheduler.placement import assign_facets_to_workers
-from skyfacet.scheduler.schedule import SHORT_PASS_SECONDS, UnitAttempt
+from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.scheduler.speeds import FIRST_HOLD, PROBES, NodeSpeeds
 from tests.support.plans import GIB, plan_of
 
@@ -101,7 +102,7 @@ def stream(schedule: InvertSchedule, units: int, logged: bool = False) -> None:
 
 def move(schedule: InvertSchedule, slowness: float, now: float) -> bool:
     schedule.speeds.report(SLOW, slowness, now)
-    return bool(schedule.move_facets_off_slow_worker([], set(HOSTS), 16, now, HOSTS[-1:]))
+    return bool(move_facets_off_slow_workers(schedule, [], set(HOSTS), 16, now, HOSTS[-1:]))
 
 
 def rehouse(schedule: InvertSchedule, now: float) -> None:
@@ -160,7 +161,7 @@ class TestFacets:
         deliver(schedule, others := [each for each in HOSTS[:-1] if each != heir])
         for host in others:
             schedule.on_facet_finished(*schedule.facets.on(host), None, None)
-        schedule.rebalance([], set(HOSTS), 50.0)
+        rebalance(schedule, [], set(HOSTS), 50.0)
         assert schedule.counts["facets_moved"] == 1
 
     def test_a_host_that_holds_a_pass_back_is_known_to_later_ones(self) -> None:
@@ -171,7 +172,7 @@ class TestFacets:
         for now in range(7):
             deliver(schedule, HOSTS[:-1])
             schedule.tick(now)
-            schedule.move_facets_off_slow_worker([], set(HOSTS), 16, now)
+            move_facets_off_slow_workers(schedule, [], set(HOSTS), 16, now)
         assert schedule.speeds.slow(7).keys() == {SLOW}
 
 

@@ -10,6 +10,7 @@ from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.run_queue import OVERDUE_SECONDS, RunQueue
 from skyfacet.coordinator.staffing import Staffing
 from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.moves import move_facets_off_slow_workers, rebalance
 from skyfacet.scheduler.placement import (
     FacetMemoryDemand,
     avoiding,
@@ -86,8 +87,8 @@ class FacetHousing:
             with each.contain_errors():
                 self._drainer.vacate(each.schedule, now)
                 self._evict_unsavable_facets(each.schedule, barred)
-                moved = each.schedule.move_facets_off_slow_worker(
-                    others, workers - barred, len(fleet.gridders), now, sluggish
+                moved = move_facets_off_slow_workers(
+                    each.schedule, others, workers - barred, len(fleet.gridders), now, sluggish
                 )
                 for host, reason in moved.items():
                     about = {"run": each.job.run}
@@ -95,7 +96,7 @@ class FacetHousing:
                 if not self._staffing.is_facet_worker_starting and (
                     own := demands.get(each.job.run)
                 ):
-                    each.schedule.rebalance(others, workers, now, {*own.shunned, *barred})
+                    rebalance(each.schedule, others, workers, now, {*own.shunned, *barred})
 
     def _demands(self, now: float) -> dict[str, FacetMemoryDemand]:
         demands, sluggish = {}, self._fleet.sluggish

@@ -553,13 +553,13 @@ class InvertSchedule(Schedule):
                 self._leaving[incarnation] = now + seconds
                 self._leave(incarnation, now)
 
-    def _move_as_precaution(self, incarnations: list[FacetIncarnation], now: float) -> None:
-        super()._move_as_precaution(incarnations, now)
+    def move_as_precaution(self, incarnations: list[FacetIncarnation], now: float) -> None:
+        super().move_as_precaution(incarnations, now)
         soon = now + MIN_REPLAY_SECONDS
         self._may_stay |= {each for each in incarnations if self._leaving.get(each, now) > soon}
 
-    def _takes_precautions(self, slowness: float = 1.0) -> bool:
-        return not self._stayed and super()._takes_precautions(slowness)
+    def takes_precautions(self, slowness: float = 1.0) -> bool:
+        return not self._stayed and super().takes_precautions(slowness)
 
     def _replay_seconds(self, facet: int, now: float) -> float:
         """Estimate how long it would take to make a facet's unsaved work again.
@@ -647,7 +647,7 @@ class InvertSchedule(Schedule):
         due = min(self._save_due[facet], self._saved_at[facet] + self._longest_unsaved(facet))
         if self._faults < 2:
             return due
-        between_faults = (self._last_tick - self._began) / (self._faults - 1)
+        between_faults = (self._last_tick - self.began) / (self._faults - 1)
         best = math.sqrt(2 * self._save_seconds * between_faults)
         return min(due, self._saved_at[facet] + best)
 

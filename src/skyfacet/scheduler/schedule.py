@@ -26,11 +26,11 @@ from skyfacet.scheduler.fair_share import RunShare
 from skyfacet.scheduler.locality import UnitQueuesByNode
 from skyfacet.scheduler.messages import FacetIncarnation, UnitCoreTime, Worker
 from skyfacet.scheduler.model_copies import shards_to_read, spare_copies
-from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, assign_facets_to_workers
+from skyfacet.scheduler.placement import FacetMemoryDemand, Homes
 from skyfacet.scheduler.racks import separate_copies
 from skyfacet.scheduler.residency import FacetLocations
-from skyfacet.scheduler.speeds import FAR_SLOWER, NodeSpeeds
-from skyfacet.scheduler.stragglers import SLOWER, BrokenConnections, LaggingWorkerDetector
+from skyfacet.scheduler.speeds import NodeSpeeds
+from skyfacet.scheduler.stragglers import BrokenConnections, LaggingWorkerDetector
 from skyfacet.scheduler.tail import MANY_GRIDDERS, LateUnits, Queued, may_repeat
 
 OVERDUE = 3.0
@@ -44,17 +44,11 @@ LONGEST_FACET_TRY = 30.0
 """The most seconds of a facet's try that lengthen its next rest, in which it holds its memory."""
 
 SHUN_SECONDS = 120.0  # doubled each time
-HOSTS_PER_MOVE = 4
-"""Several facets may be on the move at once, but only one for each so many hosts."""
-
 STORE_PAUSE = 1.0
 REBALANCE_SECONDS = 5.0
 NEARLY_STREAMED = 0.9
 """The fraction of a pass beyond which moving a facet as a precaution costs more than it saves.
 What is left counts for more on a slow host."""
-
-SHORT_PASS_SECONDS = 30.0
-"""Until a pass has lasted so long, only a far slower host is worth the cost of leaving it."""
 
 _STALLED = "Its calls to the store hang."
 
@@ -129,7 +123,7 @@ class Schedule(ABC):
         """The seconds that all successful attempts have spent computing and waiting."""
         self.first_begun: float | None = None
         self.last_succeeded: float | None = None
-        self.last_served = self._began = now
+        self.last_served = self.began = now
         self.paused_until = -math.inf
         self._given_way = 0  # to so many calls
         self.cost, self.longest_unit = float(plan.costs.sum()), float(plan.costs.max())
@@ -158,7 +152,7 @@ class Schedule(ABC):
         self._late, self._overdue, self._stranded = LateUnits(), list[int](), list[int]()
         self._shunned: dict[Worker, float] = {}
         self._times_shunned: Counter[Worker] = Counter()
-        self._rebalance_due = now + REBALANCE_SECONDS
+        self.rebalance_due = now + REBALANCE_SECONDS
         self._exchanged: set[str] = set()  # nodes that have given up a failing facet for another
         self._unit_quorum = -math.inf, Quorum()  # and as of when
 
@@ -215,11 +209,12 @@ class Schedule(ABC):
     def move_facets_off_workers(self, incarnations: Iterable[FacetIncarnation], now: float) -> None:
         """Take these facets off workers that are alive, to be placed again."""
 
-    def _move_as_precaution(self, incarnations: list[FacetIncarnation], now: float) -> None:
+    def move_as_precaution(self, incarnations: list[FacetIncarnation], now: float) -> None:
         """The same for facets that could stay, so that the move is worth no lost work."""
         self.move_facets_off_workers(incarnations, now)
 
-    def _takes_precautions(self, slowness: float = 1.0) -> bool:
+    def takes_precautions(self, slowness: float = 1.0) -> bool:
+        """Return whether it would pay to move a facet that could stay, from a host so slow."""
         return (1 - self.fraction_processed) * slowness > 1 - NEARLY_STREAMED
 
     # Going on from an earlier coordinator
@@ -636,81 +631,11 @@ class Schedule(ABC):
                 self._exchanged.add(host.node)
                 return
 
-    def move_facets_off_slow_worker(
-        self,
-        others: Collection[FacetMemoryDemand],
-        workers: set[Worker],
-        gridders: int,
-        now: float,
-        sluggish: Collection[Worker] = (),
-    ) -> dict[Worker, str]:
-        """Move the facets of a worker that is slow or cut off, if the rest have room for them.
-
-        Returns each worker whose facets are to move, with the reason.
-        """
-        hosts, moved = self.facets.by_host(), {}
-        laggard = self.pace.lagging_worker(list(hosts), gridders, now)
-        # Those that take the facets become busier, which must not make them the next to go.
-        few = sluggish and len(self.demand(now).shunned) < len(workers) / 4
-        foreseen = [e for e in sluggish if few and e in hosts and self._is_worth_leaving(e, now)]
-        cut_off = self.cuts.cut_off(hosts, gridders, now)
-        candidates = [
-            *((host, "gridders cannot reach it") for host in cut_off),
-            (laggard, "it holds the pass back"),
-            *((host, "its processor or its link is slow") for host in foreseen),
-        ]
-        if laggard and self.speeds.slowness(laggard.node, now) == 1:
-            self.speeds.report(laggard.node, SLOWER, now)
-        for host, reason in candidates:
-            away = [each for each in self.facets.current.values() if each.facet in self.facets.away]
-            # The pass waits for every move, so among many hosts several go together.
-            joins = HOSTS_PER_MOVE * (len(self.facets.away) + 1) <= len(hosts)
-            if host and host in hosts and (joins or not self.facets.away):
-                if any(each.host == host for each in away):
-                    continue
-                demand = self.demand(now, [*hosts[host], *away])
-                if assign_facets_to_workers(
-                    demand, others, workers - {host, *demand.shunned, *sluggish}
-                ):
-                    self._shunned[host] = now + SHUN_SECONDS * 2 ** self._times_shunned[host]
-                    self._times_shunned[host] += 1
-                    self.cuts.forget(host)
-                    if host in (*cut_off, laggard):
-                        self.move_facets_off_workers(hosts[host], now)
-                    else:
-                        self._move_as_precaution(hosts[host], now)
-                    moved[host] = reason
-        return moved
-
-    def _is_worth_leaving(self, host: Worker, now: float) -> bool:
-        slowness = self.speeds.slowness(host.node, now)
-        is_trifling = 1 < slowness < FAR_SLOWER and now < self._began + SHORT_PASS_SECONDS
-        return not is_trifling and self._takes_precautions(slowness)
-
-    def rebalance(
-        self,
-        others: Collection[FacetMemoryDemand],
-        workers: set[Worker],
-        now: float,
-        avoided: Collection[Worker] = (),
-    ) -> None:
-        """Spread crowded facets over workers that have come since, if the busiest gains by it.
-
-        Give the `workers`, and the `avoided` among them, that admission will place the facets by.
-        """
-        if self.facets.away or now < self._rebalance_due or not self._takes_precautions():
-            return
-        self._rebalance_due = now + REBALANCE_SECONDS
-        if not self.has_units_left:  # hosts that have finished would draw one that is catching up
-            return
-        shunned, hosts = {*avoided, *self.demand(now).shunned}, self.facets.by_host().values()
-        usable = workers - shunned
-        fair = math.ceil(len(self.facets.current) / max(len(usable), 1))
-        surplus = [incarnation for facets in hosts for incarnation in facets[fair:]]
-        demand = self.demand(now, surplus)
-        homes = assign_facets_to_workers(replace(demand, barred=shunned, spare=()), others, workers)
-        if homes and max(demand.housed(homes).held.values()) < max(map(len, hosts)):
-            self._move_as_precaution(surplus, now)
+    def shun(self, host: Worker, now: float) -> None:
+        """Keep this pass's facets off a worker for a while, which is longer each time."""
+        self._shunned[host] = now + SHUN_SECONDS * 2 ** self._times_shunned[host]
+        self._times_shunned[host] += 1
+        self.cuts.forget(host)
 
     def evict_facet(self, incarnation: FacetIncarnation) -> None:
         """Free a facet from its worker's memory.
