@@ -9,8 +9,9 @@ from skyfacet.scheduler.dispatch import choose_run_and_unit
 from skyfacet.scheduler.invert import InvertSchedule, SaveCheckpointOrder
 from skyfacet.scheduler.messages import DeliveryReport, UnitCoreTime, UnitGriddedReport, Worker
 from skyfacet.scheduler.moves import SHORT_PASS_SECONDS, move_facets_off_slow_workers, rebalance
+from skyfacet.scheduler.per_facet import FacetSchedule
 from skyfacet.scheduler.placement import assign_facets_to_workers
-from skyfacet.scheduler.schedule import UnitAttempt
+from skyfacet.scheduler.schedule import Schedule, UnitAttempt
 from skyfacet.scheduler.speeds import FIRST_HOLD, PROBES, NodeSpeeds
 from tests.support.plans import GIB, plan_of
 
@@ -100,7 +101,7 @@ def stream(schedule: InvertSchedule, units: int, logged: bool = False) -> None:
         deliver(schedule)
 
 
-def move(schedule: InvertSchedule, slowness: float, now: float) -> bool:
+def move(schedule: Schedule, slowness: float, now: float) -> bool:
     schedule.speeds.report(SLOW, slowness, now)
     return bool(move_facets_off_slow_workers(schedule, [], set(HOSTS), 16, now, HOSTS[-1:]))
 
@@ -163,6 +164,16 @@ class TestFacets:
             schedule.on_facet_finished(*schedule.facets.on(host), None, None)
         rebalance(schedule, [], set(HOSTS), 50.0)
         assert schedule.counts["facets_moved"] == 1
+
+    @pytest.mark.parametrize(("slowness", "moved"), [(3, set()), (12, {15})])
+    def test_a_round_leaves_only_a_far_slower_host(self, slowness: float, moved: set[int]) -> None:
+        schedule = FacetSchedule(plan_of(facets=len(HOSTS)), 0.0)
+        schedule.place({host: [facet] for facet, host in enumerate(HOSTS)})
+        for incarnation in list(schedule.facets.current.values()):
+            schedule.on_facet_surveyed(incarnation, None)
+        assert move(schedule, slowness, 60.0) == bool(moved)
+        schedule.tick(occupies_cores=True)
+        assert schedule.facets.homeless == moved
 
     def test_a_host_that_holds_a_pass_back_is_known_to_later_ones(self) -> None:
         schedule = inverting()

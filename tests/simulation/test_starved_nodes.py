@@ -6,6 +6,7 @@ from typing import Any
 
 import pytest
 
+from skyfacet.operations import MinorCycle
 from skyfacet.scheduler.messages import FacetIncarnation
 from skyfacet.scheduler.speeds import FIRST_HOLD
 from skyfacet.workers.facet_worker import FacetWorker
@@ -61,6 +62,25 @@ def a_host_is_starved_in_a_pass(desk: Desk, kind: str) -> None:
 @pytest.mark.parametrize("kind", ["invert", "residual", "predict"])
 def test_a_pass_leaves_a_starved_host_though_every_node_has_a_facet(kind: str) -> None:
     play(a_host_is_starved_in_a_pass, 4, kind)
+
+
+def a_host_is_starved_in_a_round(desk: Desk) -> None:
+    def clean_slowly(*_: object) -> None:
+        if not starved and here() != desk.leader:
+            starved.add(here())
+        time.sleep(FOR_EVER * (here() in starved))
+
+    starve(starved := set[str]())
+    before(MinorCycle, "finish", clean_slowly)
+    id = desk.submit("clean", "run", facets=4)
+    desk.wait(lambda: starved)
+    done = desk.judge.latest[id].steps_done
+    desk.wait(lambda: desk.judge.latest[id].steps_done > done, FOR_EVER / 10)
+    desk._check_image(desk.completed(id), "clean")
+
+
+def test_a_round_of_minor_cycles_leaves_a_starved_host() -> None:
+    play(a_host_is_starved_in_a_round, 4)
 
 
 def a_node_is_starved_for_a_while(desk: Desk) -> None:

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from skyfacet.planning import Plan
 from skyfacet.scheduler.messages import FacetIncarnation
 from skyfacet.scheduler.schedule import DropFacetOrder, Schedule
+from skyfacet.scheduler.speeds import FAR_SLOWER
 
 
 class FacetSchedule(Schedule):
@@ -48,6 +49,15 @@ class FacetSchedule(Schedule):
         """Do nothing: these facets' work cannot be saved, so they are left to finish where they
         are.
         """
+
+    def takes_precautions(self, slowness: float = 1.0) -> bool:
+        """Only a far slower host is left, since it would take longer than to begin again."""
+        return slowness >= FAR_SLOWER
+
+    def move_as_precaution(self, incarnations: list[FacetIncarnation], now: float) -> None:
+        for incarnation in incarnations:
+            self.counts["facets_moved"] += 1
+            self.evict_facet(incarnation)
 
     def on_facet_surveyed(self, incarnation: FacetIncarnation, report: Any) -> bool:
         """Record a facet's measurements. Return whether it is the last that was missing."""
