@@ -288,7 +288,7 @@ void to_channels(const Job& job, const RowSet& part, Samples out) {
 }
 
 void from_channels(const Job& job, const RowSet& part, Samples in) {
-  const Index count = part.x.size(), apart = count / 32 + 1;
+  const Index count = part.x.size();
   Between between(count);
   std::vector<float> signed_values(2 * count);
   for (Index row = part.first; row < part.stop; ++row) {
@@ -303,6 +303,7 @@ void from_channels(const Job& job, const RowSet& part, Samples in) {
 #pragma omp simd
     for (Index i = 0; i < 2 * count; ++i) signed_values[i] = ((const float*)channels)[i] * between.signs[i];
     // Neighbouring channels add to the same steps, so they would wait for each other.
+    const Index apart = count / std::clamp(ray.count / (2 * ALONG), 1, 32) + 1;
     for (Index first = 0; first < apart; ++first)
       for (Index channel = first; channel < count; channel += apart) {
         const Register value = repeated(&signed_values[2 * channel]);
