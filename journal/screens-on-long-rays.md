@@ -32,6 +32,8 @@ Smaller squares waste hardly less, and each must spread all the points again.
 
 ## Measured
 
+[Squares are now made eight at a time](squares-eight-at-a-time.md), and that page has the present costs.
+
 **On six whole true units, screens add 67 ns a visibility to a read's 71**, by `python -m benchmarks.true_pass --only ResidualWithShares` with `--screens` and without. That is one pair on a busy machine, and it misses the aim of 40.
 
 The parts below came out lower, since they left out the sparsest units. They are one batch of each of four, with 131,072 points, weighted by what each stands for. The machine was busy, and each is one run.

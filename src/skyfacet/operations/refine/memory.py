@@ -42,7 +42,7 @@ _MANY_ANTENNAS = 64
 
 _SMALL_SUMS = 16 * MIB  # a refinement's sums that every unit can hold whole
 _LISTED_SKY_BYTES = 4 * (2 + MAX_TERMS) * MOST_PIXELS
-_POINT_BYTES = 192  # of a screen's sky, while it is made ready
+_POINT_BYTES = 192  # of a screen's sky, while it is made ready or is sorted for a frame
 _RAY_BYTES = 4096  # for each row: its antennas' screens, and its own in a few pieces of the band
 
 
