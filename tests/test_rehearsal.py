@@ -107,7 +107,7 @@ def test_gains_that_nothing_keeps_are_fetched_for_every_unit():
     assert once.needs["links"] == pytest.approx(fetched / 4, rel=0.2)
     assert again.seconds > once.seconds
     assert on_disk.needs["links"] < once.needs["links"] / 2
-    assert on_disk.needs["disks"] == pytest.approx(fetched * hardware.link / hardware.disk, rel=0.1)
+    assert on_disk.needs["disks"] == pytest.approx(2 * table.tile_bytes / hardware.disk, rel=0.1)
 
 
 def test_plans_that_were_kept_under_other_rules_are_made_again(monkeypatch, tmp_path):

@@ -133,7 +133,7 @@ def main(arguments: argparse.Namespace) -> None:
         arguments.units_each,
         arguments.small_every,
         arguments.seed,
-        measure=partial(timing.measure, components=arguments.components),
+        measure=partial(timing.measure, components=arguments.components, jobs=arguments.jobs),
         components=arguments.components,
         keep=arguments.keep,
         on_step=report.print_step,

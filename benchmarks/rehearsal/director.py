@@ -53,7 +53,7 @@ Measure = Callable[[Step, Plan, SimulatedTable, Store], PassCosts]
 class Settings:
     """How a rehearsal is made."""
 
-    units_each: int = 2  # of a pass that are rehearsed, for each gridder
+    units_each: int = 4  # of a pass that are rehearsed, for each gridder
     small_run_seconds: float = 5.0  # between two small runs, on average; 0 for none
     seed: int = 1
     cpu_factor: float = 1.0  # see `VirtualClock`
@@ -95,6 +95,7 @@ class _Kind(NamedTuple):
     has_gains: bool
     directions: float
     screens: float | None  # as the last solve had it: 0 if it only listed their sky
+    looks: tuple[bool, ...]  # for screens, and through its own model's list
     is_cached: bool
 
 
@@ -284,7 +285,9 @@ class Director:
         directions = self._directions if has_gains and step.reads_visibilities else 0.0
         is_cached = step.reads_data and bool(held & self._read)
         screens = self._screens if has_gains and step.reads_visibilities else None
-        return _Kind(operation, step.plan.key, has_gains, directions, screens, is_cached)
+        refinement = step.operation.get("solver", {}).get("refinement") or {}
+        looks = tuple(bool(refinement.get(each)) for each in ("screens", "screens_follow_model"))
+        return _Kind(operation, step.plan.key, has_gains, directions, screens, looks, is_cached)
 
     def _on_commit(self, put: Mapping[str, bytes]) -> None:
         for run in (decode(Run, value) for key, value in put.items() if key.startswith("runs/")):

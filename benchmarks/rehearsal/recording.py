@@ -2,13 +2,15 @@
 
 Run it again whenever the workflow gets a new kind of step, or decides by a new statistic. It takes
 about three minutes on four cores, and saves nothing unless the image meets every aim of quality.
-With `--screens` it takes twice as long.
+With `--screens` it takes twice as long, and needs `--anyway`: its two dumps refract a source in a
+corner beyond the last pixel, which leaves an artefact there. The recording has the verdict.
 """
 
 import json
 import sys
 import time
 from contextlib import suppress
+from dataclasses import replace
 
 import psutil
 
@@ -75,7 +77,10 @@ def main() -> None:
     parser = setting.cluster_parser(__doc__)
     parser.set_defaults(nodes=1)
     parser.add_argument("--screens", action="store_true", help="behind an ionosphere")
+    parser.add_argument("--seed", type=int, help="of another sky")
+    parser.add_argument("--anyway", action="store_true", help="save it even if it misses an aim")
     recipe = SCREENED if (arguments := parser.parse_args()).screens else RECIPE
+    recipe = replace(recipe, seed=arguments.seed or recipe.seed)
     simulation = simulation_of(recipe)
     strategy = Strategy(max_reads=6.9)  # so it is thinned and judged as large data are
     with setting.scratch(arguments) as home, setting.local_service(arguments, home) as client:
@@ -87,7 +92,7 @@ def main() -> None:
         image, beam = client.image(run.id), client.manifest(run.id).image.beam
         verdict = true_sky(client, recipe).judge(image, beam, refracted=arguments.screens)
     print(f"{len(run.steps)} steps in {run.seconds:.0f} s: {verdict}", *run.warnings, sep="\n")
-    if verdict.misses:
+    if verdict.misses and not arguments.anyway:
         sys.exit("The recording is left as it was.")
     steps = [step.model_dump(include={"name", "kind", "thin", "statistics"}) for step in run.steps]
     for step in steps:

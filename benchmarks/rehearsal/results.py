@@ -4,7 +4,6 @@ import json
 import math
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import replace
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -17,27 +16,26 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.operations import OPERATIONS, MinorCycle
 from skyfacet.operations.base import Job, PassResults, Result
 from skyfacet.operations.contrast import Contrast
+from skyfacet.operations.listing import with_listed_sky
 from skyfacet.operations.shapes import PerFacet
-from skyfacet.science.calibration import GainSolveSetup, GainSummary
+from skyfacet.science.calibration import GainSolveSetup, GainSummary, Span
 from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins
 from skyfacet.science.calibration.gains.directions import (
     Chain,
     Direction,
     PointSource,
-    Screen,
     UsualLevels,
 )
 from skyfacet.science.calibration.gains.gain_table import chain_dtype
 from skyfacet.science.calibration.screens.modes import MODES
 from skyfacet.science.calibration.screens.sky import MOST_PIXELS, ranks_of
-from skyfacet.science.calibration.screens.taps import pieces_of
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.science.transients.faint_lines import as_figures
 from skyfacet.science.weighting.weight_grid import WeightGrid
-from skyfacet.state.artifacts import Manifest, StoredDensity, StoredGains, StoredImage
+from skyfacet.state.artifacts import ListedSky, Manifest, StoredDensity, StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES
-from skyfacet.state.records import Step
-from skyfacet.store import Ref, Store, checksum, write
+from skyfacet.state.records import Step, decode
+from skyfacet.store import Ref, Store, checksum, read, write
 
 HOST_SECONDS = "host_cpu_seconds"
 """A recorded step's CPU time in the facet workers. A crowded machine changes that far less than it
@@ -101,6 +99,9 @@ def stand_in_manifest(job: Job, store: Store, statistics: dict[str, float]) -> M
     makers = {"image": _image, "density": _density, "gains": _gains}
     wanted = makers.keys() & job.operation.makes
     made = {kind: makers[kind](job, store, statistics) for kind in wanted}
+    if isinstance(job.operation, MinorCycle) and job.operation.lists_for:
+        band = decode(GainSolveSetup, read(store, job.operation.lists_for)).intervals.bands[0]
+        made["listed_sky"] = _listed_sky(job.layout.image, band, store)
     accepted = job.observation.accepted
     return Manifest(accepted, (accepted,) * job.layout.facet_count, **made)
 
@@ -178,18 +179,19 @@ def chain_of_gains(
     return _with_screens(gains, image, store, is_solved=bool(statistics["screens"]))
 
 
-def _with_screens(
-    gains: StoredGains, image: ImageGeometry, store: Store, is_solved: bool
-) -> StoredGains:
+def _listed_sky(image: ImageGeometry, band: Span, store: Store) -> ListedSky:
     """List as many pixels as screens may have, in sources of 16."""
-    assert gains.chain
-    random, intervals = np.random.default_rng(0), gains.solving.intervals
+    random = np.random.default_rng(0)
     corners = random.integers(0, image.size - 4, (MOST_PIXELS // 16, 1, 2))
     places = (corners + np.indices((4, 4)).reshape(2, -1).T).reshape(-1, 2)
     pixels = np.c_[places, random.normal(0, 1e-4, (len(places), 3))].astype("<f4")
-    row = random.normal(0, 0.02, (len(intervals.antennas), MODES)).astype("<f4")
+    return ListedSky((_stored(store, pixels),), int(ranks_of(pixels).min()), 3, band)
+
+
+def _with_screens(
+    gains: StoredGains, image: ImageGeometry, store: Store, is_solved: bool
+) -> StoredGains:
+    intervals = gains.solving.intervals
+    row = np.random.default_rng(0).normal(0, 0.02, (len(intervals.antennas), MODES)).astype("<f4")
     solved = (_stored(store, row),) * len(intervals) * is_solved
-    pieces = pieces_of(gains.solving.channels, intervals.bands[0])
-    screen = Screen(image, pieces, 3, int(ranks_of(pixels).min()), 1.0, 1, len(solved))
-    chain, tiles = replace(gains.chain, screen=screen), (_stored(store, pixels), *solved)
-    return replace(gains, chain=chain, screen_tiles=tiles)
+    return with_listed_sky(gains, _listed_sky(image, intervals.bands[0], store), image, solved, 1.0)

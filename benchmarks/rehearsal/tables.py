@@ -35,7 +35,8 @@ class TableTraffic(NamedTuple):
 
     asked: Transfers = Transfers()  # by its gridder, of its node's facet worker
     fetched: Transfers = Transfers()  # by that, from the pieces' homes
-    disk_bytes: float = 0.0  # that it reads from its node's disk, or writes there
+    cached_bytes: float = 0.0  # that it reads from its node's cache, through the page cache
+    disk_bytes: float = 0.0  # to fill that cache, and to read each entry once
     wait_seconds: float = 0.0  # with its core held, even if nobody else is being served
     first_reads: float = 0.0  # the share of the kept tables that its gridder had yet to read
 
@@ -100,7 +101,8 @@ def table_traffic(tables: Sequence[Table], plan: Plan, hardware: Hardware) -> Ta
     return TableTraffic(
         asked=Transfers(float(asked @ pieces), float(asked @ sizes)),
         fetched=Transfers(float(fetched @ pieces), float(fetched @ sizes)),
-        disk_bytes=float(read @ (sizes * is_expected)) * hardware.is_remote,
+        cached_bytes=float(read @ (sizes * is_expected)) * hardware.is_remote,
+        disk_bytes=2 * float(asked @ (sizes * is_expected)),
         wait_seconds=float(waits @ (1 - is_expected)),
         first_reads=float(read @ (sizes * is_kept) / max(tiles @ (sizes * is_kept), 1)),
     )

@@ -11,10 +11,10 @@ from typing import Any, NamedTuple, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.optimize import nnls
 
 from benchmarks.rehearsal.observation import SimulatedTable
 from benchmarks.rehearsal.tables import Table
-from benchmarks.unit_costs import spread_by_cost
 from skyfacet import transform
 from skyfacet.data.chunks import Chunk, Sampling, footprints
 from skyfacet.operations import operation_of
@@ -43,7 +43,7 @@ from skyfacet.workers.served_model import most_components
 
 T = TypeVar("T")
 
-SAMPLED_UNITS = 4
+SAMPLED_UNITS = 6
 MOST_VISIBILITIES = 1e8
 """Of a larger unit, only a stretch of its chunks with about so many visibilities is run."""
 
@@ -180,6 +180,16 @@ class _TimedUnit(Unit):
             start += len(message.subgrids)
         self.in_transform.seconds += time.thread_time() - began - preparing.seconds
         return Gridding(gridding.layout, gridding.tally)
+
+
+def units_by_cost(plan: Plan, count: int) -> list[int]:
+    """Draw units with chances in proportion to their planned seconds.
+
+    A visibility costs ten times more in some units than in others, so they are sorted by that.
+    """
+    order = np.argsort(plan.transform_costs / plan.sizes)
+    ends = plan.transform_costs[order].cumsum()
+    return order[ends.searchsorted((np.arange(count) + 0.5) / count * ends[-1])].tolist()
 
 
 def source_of(step: Step, table: SimulatedTable, store: Store) -> ChunkSource:
@@ -383,29 +393,35 @@ def _call_sampler(method: str, *arguments: int) -> Any:
     return getattr(_inherited[0], method)(*arguments)
 
 
-def _sample(units: list[int]) -> tuple[_Probed, list[Any], float]:
+def _sample(units: list[int], processes: int) -> tuple[_Probed, list[Any], float]:
     """Probe a step, and then sample these units of it side by side, and time a facet's FFTs."""
     probed, calls = (
         _inherited[0].probe(),
         [*(("sample", each) for each in units), ("fold_seconds",)],
     )
-    with multiprocessing.get_context("fork").Pool(min(usable_cores(), len(calls))) as processes:
-        *samples, fold_seconds = processes.starmap(_call_sampler, calls, chunksize=1)
+    with multiprocessing.get_context("fork").Pool(min(processes, len(calls))) as pool:
+        *samples, fold_seconds = pool.starmap(_call_sampler, calls, chunksize=1)
     return probed, samples, fold_seconds
 
 
 def measure(
-    step: Step, plan: Plan, table: SimulatedTable, store: Store, components: float = math.inf
+    step: Step,
+    plan: Plan,
+    table: SimulatedTable,
+    store: Store,
+    components: float = math.inf,
+    jobs: int = 1,
 ) -> PassCosts:
     """Run a few of a step's units, chosen by their cost, and scale their figures to the pass.
 
-    Any model has so many `components`, which are its pixels that are not zero.
+    Any model has so many `components`, which are its pixels that are not zero. So many `jobs` may
+    measure at once, and share the cores and the memory of one.
     """
     _inherited[:] = [_Sampler(step, plan, table, store, components)]
+    units = sorted(set(units_by_cost(plan, SAMPLED_UNITS)))
+    processes = math.ceil(min(usable_cores(), SAMPLED_UNITS) / jobs)
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as process:
-        probed, found, fold_seconds = process.submit(
-            _sample, spread_by_cost(plan, SAMPLED_UNITS)
-        ).result()
+        probed, found, fold_seconds = process.submit(_sample, units, processes).result()
     samples, sums = zip(*found, strict=True)
     # Each unit stands for an equal share of the plan's seconds.
     weights = [1 / each.planned_seconds for each in samples]
@@ -421,11 +437,15 @@ def measure(
         terms[name] = sampled.sum() * shape / np.sum(shape) if np.any(shape) else sampled
     slow = terms.pop("slow", np.zeros(0))
     in_all = np.sum([terms[name] for name in sorted(terms)] or [[]], axis=0)
+    # The screens' squares follow a unit's area, as its transform does, and not its visibilities.
+    known = np.array([(1, each.visibilities / each.planned_seconds) for each in samples])
+    (of_planned, of_visibility), _ = nnls(
+        known, np.multiply([e.other_seconds for e in samples], weights)
+    )
     return PassCosts(
-        transform_seconds=mean.transform_seconds
-        * float(plan.transform_costs.sum())
-        / mean.planned_seconds,
-        other_seconds=mean.other_seconds * by_size,
+        transform_seconds=float(plan.transform_costs.sum())
+        * float(mean.transform_seconds / mean.planned_seconds + of_planned),
+        other_seconds=float(of_visibility) * plan.visibilities,
         sent_bytes=mean.image_bytes * by_area,
         term_bytes=tuple((in_all * (by_size if solves else by_area)).tolist()),
         model_bytes=mean.model_bytes * by_area,

@@ -147,7 +147,7 @@ class Workload:
             overhead += hosts * sum(self.exchange_seconds(each * facets / hosts) for each in pulls)
         tables = self.table_traffic
         overhead += tables.asked.pieces * hardware.piece_seconds
-        overhead += tables.disk_bytes * hardware.cached_cost
+        overhead += tables.cached_bytes * hardware.cached_cost
         seconds = share * costs.transform_seconds + size * costs.other_seconds
         seconds += tables.first_reads * costs.first_read_seconds
         if self.step.reads_visibilities and costs != PassCosts():

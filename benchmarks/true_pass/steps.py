@@ -5,11 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
-import numpy as np
-
 from benchmarks.rehearsal import results
 from benchmarks.rehearsal.observation import SimulatedTable
-from benchmarks.rehearsal.timing import job_of, source_of
+from benchmarks.rehearsal.timing import job_of, source_of, units_by_cost
 from skyfacet.data.chunks import Sampling
 from skyfacet.planning import Plan
 from skyfacet.state.chunks.views import View
@@ -58,14 +56,9 @@ def _samplings(chunks: list[int]) -> dict[int, Sampling]:
 def draw_units(
     step: Step, plan: Plan, table: SimulatedTable, store: Store, count: int, cores: int
 ) -> list[DrawnUnit]:
-    """Draw `count` units, with chances in proportion to their planned seconds.
-
-    A visibility costs ten times more in some units than in others, so they are sorted by that.
-    """
+    """Draw `count` units as `units_by_cost` does."""
     costs, source = plan.transform_costs, source_of(step, table, store)
-    order = np.argsort(costs / plan.sizes)
-    ends = costs[order].cumsum()
-    numbers = order[ends.searchsorted((np.arange(count) + 0.5) / count * ends[-1])].tolist()
+    numbers = units_by_cost(plan, count)
     members = [plan.unit(each).tolist() for each in numbers]
     if isinstance(source, View):
         members = [[source.locate(chunk)[1] for chunk in own] for own in members]
@@ -77,6 +70,6 @@ def draw_units(
         for some in pool.imap_unordered(_samplings, by_block.values()):
             found |= some
     return [
-        DrawnUnit(number, ends[-1] / count / costs[number], [found[chunk] for chunk in own])
+        DrawnUnit(number, costs.sum() / count / costs[number], [found[chunk] for chunk in own])
         for number, own in zip(numbers, members, strict=True)
     ]
