@@ -29,7 +29,7 @@ These come from profiles and from timing single calls.
 | change | before | after |
 |---|---|---|
 | Small diffuse sources see each other by direct sums | 10.3 s for a deep box of dense | 2.7 |
-| Those sums take a row of targets at a time, so batches are larger | 41 batches in a box, and 2.8 s | 14, and 2.2 s. Batches half as large again were then chosen, by the profile |
+| Those sums take a row of targets at a time, so batches are larger | 41 batches in a box, and 2.8 s | 14, and 2.2 s. The profile then favoured batches of 0.7 of that size |
 | Conjugate gradients are native, and free of the interpreter's lock | 2.7 s of mid | 0.7 |
 | A prepared PSF is kept between rounds, in the worker's spare memory | 48 preparations in mid, 3.7 s | 4, 1.0 s. Separate hosts each make their own 4 |
 | One loop makes a dirty image, subtracts it and takes both dot products | 3.4 s of mid | 2.3, and about half of that with its components in registers |
