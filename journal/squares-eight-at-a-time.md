@@ -8,7 +8,7 @@ Nobody had timed the screens with AVX2, which is all that many of our machines h
 These are CPU nanoseconds for each visibility, on three whole units of each of the true run's plans, with AVX-512 on a crowded Zen 5.
 The machine's speed changed by up to three times within minutes. So each pair ran on one core at once, which is the only way that we found to repeat a ratio.
 
-| pass | 6f4d27a4 | after changes 1 to 5 | of which squares | taps | towers |
+| pass | 6f4d27a4 | now | of which squares | taps | towers |
 |---|---|---|---|---|---|
 | thinned, applying and solving screens | 866 | 529 | 493 to 143 | 115 to 98 | 182 and 204 |
 | thinned, only applying them | 411 | 278 | 182 to 51 | 42 to 35 | 151 and 154 |
@@ -19,7 +19,7 @@ The machine's speed changed by up to three times within minutes. So each pair ra
 
 Screens add 32 ns to the read for 51. The aim of 40 was set on a slower machine, where they added 67, and the same ratio gives 42 there. The last two lines show that the fixes since 6f4d27a4 cost those passes nothing.
 
-**With AVX2, one thinned unit that solves took 753 ns for 3,537**, with all the changes. Its squares took 250 for 2,385, and its taps 154 for 816.
+**With AVX2, one thinned unit that solves took 753 ns for 3,537**, timed with a later change of 3% that was then taken out. Its squares took 250 for 2,385, and its taps 154 for 816.
 
 ## What each change gains
 
@@ -30,12 +30,16 @@ Screens add 32 ns to the read for 51. The aim of 40 was set on a slower machine,
 | 3 | Points that share their pixels are summed in registers, since adding a register to memory took 0.66 ns, and the next column is fetched early | 22% of a square with AVX-512, and 12% with AVX2, for sources of 16 pixels. In one noisy turn, single pixels gained a fifth with the first, and lost a tenth with the second |
 | 4 | Sixteen rays go through a tower abreast, since one alone reads as much as the second-level cache holds | 12 to 15% of the taps with AVX-512, and about 5% with AVX2 |
 | 5 | The taps' sums fit in the registers of AVX2, and the adjoint of the rays' interpolation keeps more channels apart | 10% of applying with AVX2. A fifth of that adjoint, which is 2 ns |
-| 6 | The fit along a frame uses its symmetry, and a row's series and gradients are summed in registers | 6% of the taps for rows of 285 channels, and 3% for the true run's |
 
 ## Accuracy and memory
 
 The arithmetic is the same but for its order. A square differs from the release's by 7e-7 of its largest cell, and the images of true units by 2e-7.
-The taps magnify any rounding, since their fit has entries of up to 26. So an effect differs from the release's by 1e-6 to 1.4e-5 of itself. The release's own loops without fused products differ from its others by 2e-6 to 8e-6 on the tests' scenes, where these differ by 1e-6 to 5e-6.
+The taps magnify any rounding, since their fit has entries of up to 26. So a new screen's effect differs from the release's by 1e-6 to 1.4e-5 of itself. The release's own loops without fused products differ from its others by 2e-6 to 8e-6 on the tests' scenes, where these differ by 1e-6 to 5e-6.
+
+**That mattered, and we first missed it.** In a small field with a dynamic range of 6e4, the effect was 43 times a visibility's noise, and changed by 1e-4 of that noise. So the exported residuals of a run that the release had imaged would not have given its image to 1e-6.
+A stored screen now says how its squares are made, and those of formats up to 6 are still made singly, in the release's order of sums. The taps had changed too: with vectors as a class, GCC fused the other of two products with their sum. `two_products` restores the order.
+On five scenes, such a screen's effect now equals the release's to the last bit, with each of the three instruction sets. No test pins those bits, since the fit's last digits depend on the processor's BLAS.
+
 AVX2 and AVX-512 give the same effect to the last bit, as they did, and a test now holds them to that. A first form of the fifth change added in another order, and they then differed by 1.5e-6.
 
 Twenty slanted squares are held for fourteen, and the whole image is gone, so the plan counts 3 MiB more. The sorted points take 72 bytes each, in the room in which their fluxes were made.
@@ -45,6 +49,7 @@ Twenty slanted squares are held for fourteen, and the whole image is gone, so th
 | | result |
 |---|---|
 | roots of unity in single precision, and fetching the next columns during each FFT | 2% of a square together, for 50 lines |
+| the fit along a frame by its symmetry, with a row's series and gradients summed in registers (4eaf94e2) | 6% of the taps for rows of 285 channels, and 3% for the true run's. It changed the rounding of stored screens |
 | huge pages for the squares | nothing that we could measure |
 | one square at a time, with sorted points and only the strips that are read | an earlier trial, which took a square to 1.2 to 2.2 ms from 4.5. It reads every point again for each square, and must transpose its values |
 

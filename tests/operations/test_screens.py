@@ -67,6 +67,11 @@ def test_looking_ahead_changes_no_value(batch, rows, expected, monkeypatch):
     assert len(cluster.chunks) > 2 and np.array_equal(effect_of(cluster, gains, ahead), wanted)
 
 
+def test_new_screens_have_their_squares_made_together():
+    cluster, gains = usual()
+    assert cluster.gains(gains).screens.screen.squares_together
+
+
 def test_the_screens_are_found_and_their_size_is_reported():
     found = solved()[0].statistics
     assert found["screens"] and 8 < found["screen_phase_rms"] < 20

@@ -1,5 +1,7 @@
 """Screens against direct sums. See docs/calibration.md."""
 
+import json
+
 import numpy as np
 import pytest
 
@@ -15,6 +17,7 @@ from skyfacet.science.calibration.screens.taps import (
     ScreenedSky,
     pieces_of,
 )
+from skyfacet.state.records import decode, encode
 
 LONG = 700
 """So many channels come with a large image, in which most rays have slanted frames."""
@@ -24,7 +27,12 @@ class Scene:
     """Some rows of a sky of points, whose antennas have Kolmogorov screens."""
 
     def __init__(
-        self, channels: int, degrees: float, field: float = 0.05, points: int = 60
+        self,
+        channels: int,
+        degrees: float,
+        field: float = 0.05,
+        points: int = 60,
+        together: bool = True,
     ) -> None:
         dice, rows = np.random.default_rng(channels), 60 if channels == LONG else 150
         size = 8000 if channels == LONG else 400
@@ -40,7 +48,8 @@ class Scene:
         rms = (coefficients * modes.IS_PHASE @ self.modes).std(axis=1).mean()
         self.coefficients = (coefficients * np.radians(degrees) / rms).astype(np.float32)
         pieces = pieces_of([self.frequencies.tolist()], self.band)
-        self.sky = ScreenedSky(Screen(self.image, pieces, 3, 0, 1.0, 0), self.points, self.band)
+        self.screen = Screen(self.image, pieces, 3, 0, 1.0, 0, squares_together=together)
+        self.sky = ScreenedSky(self.screen, self.points, self.band)
 
     @property
     def modes(self) -> np.ndarray:
@@ -193,3 +202,17 @@ def test_points_that_share_their_pixels_add_up():
     crowd = Points(places.repeat(50, axis=0), spectra.repeat(50, axis=0) / 50)
     [one], [many] = (Cells(e, scene.image).squares((-1, 1), wanted) for e in (scene.points, crowd))
     assert error_of(many, one) < 1e-5
+
+
+@pytest.mark.parametrize("channels", [9, LONG])
+def test_a_screen_of_an_earlier_format_keeps_its_own_rounding(channels):
+    scene, found = Scene(channels, 10, points=3001, together=False), []
+    stored = json.loads(encode(scene.screen))
+    stored.pop("squares_together", None)
+    assert decode(Screen, json.dumps(stored).encode()) == scene.screen
+    for name in _native.instruction_sets()[1:]:
+        _native.use_instruction_set(name)
+        found.append(Scene(channels, 10, points=3001, together=False).effect(np.s_[::5]))
+    earlier = scene.effect(np.s_[::5])
+    assert all(np.array_equal(each, earlier) for each in found)
+    assert 0 < error_of(Scene(channels, 10, points=3001).effect(np.s_[::5]), earlier) < 5e-5

@@ -88,5 +88,5 @@ def with_listed_sky(
     pieces = pieces_of(gains.solving.channels, listed.band)
     counts = len(listed.tiles), len(solved)
     screen = Screen(field, pieces, listed.terms, listed.lowest_rank, scale or 1.0, *counts)
-    chain = replace(gains.chain, screen=screen)
+    chain = replace(gains.chain, screen=replace(screen, squares_together=True))
     return replace(gains, chain=chain, screen_tiles=(*listed.tiles, *solved))

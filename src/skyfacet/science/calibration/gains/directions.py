@@ -107,6 +107,9 @@ class Screen:
     scale: float  # by which those are multiplied
     sky_tiles: int  # that list them, and come first
     solved_tiles: int = 0  # of float32 [interval, antenna, mode] coefficients
+    squares_together: bool = False
+    """Whether its squares are made several at once, which is far quicker but rounds otherwise.
+    Formats up to 6 did not, and what their screens take from the data must not change."""
 
     @property
     def is_solved(self) -> bool:

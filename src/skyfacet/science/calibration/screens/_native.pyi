@@ -98,3 +98,17 @@ class FrameSky:
             wanted: For each, its middle cell along, across and up, and then a bit for each `LANES`
                 cells across that will be read. The other cells may hold anything.
         """
+
+def make_single_square(
+    frame: Frame,
+    kernels: NDArray[np.float32],
+    places: NDArray[np.float64],
+    fluxes: NDArray[np.float32],
+    middle: Sequence[int],
+    pixels: Sequence[int],
+    /,
+) -> NDArray[np.complex64]:
+    """Return one square as `FrameSky` would, but rounded as formats up to 6 had it.
+
+    The points must fill whole vectors. `pixels` are the sides of an image that holds them.
+    """

@@ -4,6 +4,8 @@
 // These need the vectors.
 #include "squares.hpp"
 #include "taps.hpp"
+// This needs the squares.
+#include "single_squares.hpp"
 
 struct Pairs {
   Vector halves[2];
@@ -58,7 +60,7 @@ struct Shifted {
       rows[i] = gathered(planes, corner + 2 * i * stride, stride, [&](int k) INLINE_LAMBDA { return kernel[2 * SUPPORT + k]; }, x);
       if (i < SUPPORT - 1) continue;
       const auto half = [&](int h) INLINE_LAMBDA {
-        return kernel[0] * rows[i - 3][h] + kernel[1] * rows[i - 2][h] + kernel[2] * rows[i - 1][h] + kernel[3] * rows[i][h];
+        return two_products(kernel[0], rows[i - 3][h], kernel[1], rows[i - 2][h]) + kernel[2] * rows[i - 1][h] + kernel[3] * rows[i][h];
       };
       lines[i - 3] = at_taps(half(0), half(1), [&](int k) INLINE_LAMBDA { return kernel[SUPPORT + k]; });
     }
@@ -103,7 +105,7 @@ class ShiftedSteps {
     const double rate = TURN_PER_PLANE * ray.rise;
     const Part turns = phasor(float(fraction(rate * (ray.first + point))) + float(rate) * at(STEPS));
     const Vector swapped = shuffled(pairs, -pairs, [](int lane) { return lane % 2 ? lane - 1 : LANES + lane + 1; });
-    return pairs * turns.real + swapped * turns.imaginary;
+    return two_products(pairs, turns.real, swapped, turns.imaginary);
   }
 
  private:
@@ -312,4 +314,4 @@ void from_channels(const Job& job, const RowSet& part, Samples in) {
   }
 }
 
-constexpr Loops LOOPS{squares::make, predict, add_gradients, to_channels, from_channels};
+constexpr Loops LOOPS{squares::make, squares::make_single, predict, add_gradients, to_channels, from_channels};

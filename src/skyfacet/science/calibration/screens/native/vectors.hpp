@@ -107,6 +107,14 @@ ALWAYS_INLINE Vector shuffled(const Vector& a, const Vector& b, Source source) {
   });
 }
 
+// a b + c d. Of two products the compiler fuses whichever it meets first with their sum, and the taps
+// magnify the difference. This meets them in the order by which stored screens have been applied.
+template <typename A, typename B, typename C, typename D>
+ALWAYS_INLINE auto two_products(const A& a, const B& b, const C& c, const D& d) {
+  const auto first = a * b;
+  return first + c * d;
+}
+
 // A complex number for each lane.
 template <typename Values>
 struct alignas(VECTOR_BYTES) Complex {
@@ -116,7 +124,7 @@ struct alignas(VECTOR_BYTES) Complex {
   ALWAYS_INLINE Complex operator+(const Complex& b) const { return {real + b.real, imaginary + b.imaginary}; }
   ALWAYS_INLINE Complex operator-(const Complex& b) const { return {real - b.real, imaginary - b.imaginary}; }
   ALWAYS_INLINE Complex operator*(const Complex& b) const {
-    return {real * b.real - imaginary * b.imaginary, real * b.imaginary + imaginary * b.real};
+    return {two_products(real, b.real, -imaginary, b.imaginary), two_products(real, b.imaginary, imaginary, b.real)};
   }
   ALWAYS_INLINE Complex times_i() const { return {-imaginary, real}; }
   ALWAYS_INLINE Complex times(float factor) const { return {real * factor, imaginary * factor}; }
@@ -220,7 +228,7 @@ ALWAYS_INLINE Part phasor(const Vector& turns) {
     term *= n - 1, cosine = cosine * square + float(term);
   }
   sine *= half;
-  return {cosine * cosine - sine * sine, 2 * sine * cosine};
+  return {two_products(cosine, cosine, -sine, sine), 2 * sine * cosine};
 }
 
 // exp(x), for x within about 4 of 0.
