@@ -74,3 +74,17 @@ So it would gain about 2 s in a shallow round and 18 in a deep one. With the 15 
 On four cores, before the shorter schedule, its passes finished for 15 s of 164: 2.3 for the survey of the sky, 1.6 for the test of the outliers, and 0.3 to 1.4 for each of eleven solves.
 In a profile under load, a solve's share went to searching for outside sources (4.3 s of threads' time in all), fitting patches (3.8, on four facets), fitting blocks (3.5), and searching for lines (2.9) and changes (2.1).
 SciPy's imports cost each facet worker 0.3 s, once. We estimate none of these at over 2% of the run on 32 cores, and changed none.
+
+## On 24 machines
+
+At 6cc5e213 a round took 3 to 6 s, where it had taken 3 to 9, and restoring took 7. A quarter of the cores' time is still not the workers' own code, and we do not know whether that is page faults or locks.
+
+A solve with screens then finished in 5 to 9 s, with one host at work. We have no profile of that. One part of it measures the taps' misfit in each interval, for all 2,000 antennas at once and on one thread. It now takes 128 at a time, on the worker's three threads.
+
+| one interval of random screens | before | after |
+|---|---|---|
+| seconds, if they need no smoothing | 0.08 | 0.03 to 0.04 |
+| seconds, if they are far too rough | 3.8 to 4.4 | 1.7 |
+| MB for one thread | 92 | 7 |
+
+The misfit and the smoothed screens' sum agree to 1e-7. What this gains on real machines was not measured.

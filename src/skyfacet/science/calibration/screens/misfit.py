@@ -17,6 +17,7 @@ from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.screens import kernels, modes
 from skyfacet.science.calibration.screens._native import NODES, TAPS
 from skyfacet.science.calibration.screens.cells import Points
+from skyfacet.system.threads import side_by_side
 
 MOST_MISFIT = 0.015
 """Of the effect, where 2% is promised. The kernels between cells add 0.5% in quadrature."""
@@ -25,6 +26,7 @@ _EDGES = np.sin(np.linspace(-np.pi / 2, np.pi / 2, 25)[1:-1]) / 2
 """Of the cells in which points count as one. The misfit changes fastest at the field's edges."""
 
 _FEWEST_BASELINES = 400  # that are measured
+_AT_ONCE = 128  # antennas, whose gains stay in a core's cache. Idle threads take such batches
 _ROUNDS = 6  # since the baselines' misfit falls more slowly than the antennas' own
 
 
@@ -55,14 +57,18 @@ class Misfit:
         Each antenna has one or more partners, which seem random but are always the same.
         """
         order = np.random.default_rng(0).permutation(len(coefficients))
-        misfit, effect = np.sum(
-            [
-                self._squares(gains * np.roll(gains, 1 + n, axis=0).conj()).sum(1)
-                for gains in self._gains(coefficients[order])
-                for n in range(min(math.ceil(_FEWEST_BASELINES / len(order)), len(order) - 1))
-            ],
-            axis=0,
-        )
+        partners = min(math.ceil(_FEWEST_BASELINES / len(order)), len(order) - 1)
+
+        def of_some(first: int) -> Floats:
+            places = np.arange(first - partners, min(first + _AT_ONCE, len(order)))
+            each = [
+                self._squares(gains[partners:] * gains[partners - n : -n].conj()).sum(1)
+                for gains in self._gains(coefficients[order[places]])
+                for n in range(1, partners + 1)
+            ]
+            return np.asarray(np.sum(each, axis=0))
+
+        misfit, effect = np.sum(side_by_side(of_some, range(0, len(order), _AT_ONCE)), axis=0)
         return math.sqrt(misfit / effect) if effect else 0.0
 
     def bounded(self, coefficients: Floats, smoothings: Floats) -> Floats:
@@ -98,8 +104,12 @@ class Misfit:
 
     def _of_antennas(self, coefficients: Floats) -> Floats:
         """Return the [antenna] misfits, in Jy, of baselines to others that are as rough."""
-        each = (self._squares(gains)[0] for gains in self._gains(math.sqrt(2) * coefficients))
-        return np.asarray(np.sqrt(sum(each)))
+
+        def of_some(first: int) -> Floats:
+            own = math.sqrt(2) * coefficients[first : first + _AT_ONCE]
+            return np.asarray(np.sqrt(sum(self._squares(gains)[0] for gains in self._gains(own))))
+
+        return np.concatenate(side_by_side(of_some, range(0, len(coefficients), _AT_ONCE)))
 
     def _gains(self, coefficients: Floats) -> Iterator[Visibilities]:
         """Yield E at each of two frequencies, as [antenna, the nodes and then the sky's places]."""
