@@ -63,6 +63,7 @@ def added_share(
     """Time a pass undisturbed and then starved, on a new cluster, and return what that adds."""
     with setting.scratch(arguments) as home, setting.local_service(arguments, home) as client:
         passes = RepeatedPass(client, recipe, kind, against_first=not arguments.direct)
+        client.delete_run(passes.timed(CHECKPOINT_SECONDS)[0].id)  # which warms the workers up
         run, usual = passes.timed(CHECKPOINT_SECONDS)
         print(f"{kind}, undisturbed: {usual:.1f} s; {passes.verdict(run)}", flush=True)
         client.delete_run(run.id)

@@ -5,10 +5,10 @@ Every change below keeps the order of a commit: a tile is written, read back, an
 
 | cause | change | gain by itself |
 |---|---|---|
-| The leader was spared, so 63 hosts had 64 facets. One of them had twice the FFTs, bytes and boxes of the rest | The leader takes a facet if there is just one for each node | 3 to 4 s of a rehearsed PSF, whose finishing halves. It is an estimate, and is lost again while any node is slow |
+| The leader was spared, so 63 hosts had 64 facets. One of them had twice the FFTs, bytes and boxes of the rest | The leader takes a facet if there is just one for each node | 2 to 4 s of a rehearsed PSF, whose finishing halves. It is an estimate, and is lost again while any node is slow |
 | The starved tenth held facets | [They get none](starved-hosts.md) | see there |
 | They also hold OSDs, and a coded stripe needs six machines. With 6 starved of 64, nearly half of all stripes wait for one | Facet workers choose names whose placement groups avoid the slow nodes' machines | see below |
-| The next step waited until expired tiles had been deleted | They are deleted beside it, if the store is remote and has their room to spare | 1.2 to 2.2 s for each step that expires an image. That is what the coordinator's log showed on 24 machines, beyond the steps' own seconds. We did not time it again there |
+| The next step waited until expired tiles had been deleted | They are deleted beside it, if the store is remote and has their room to spare | On 24 real machines, a step that expires an image took 1.2 to 2.2 s beyond its own seconds, and now takes 0.3 to 0.6. Those were two runs, on other machines |
 
 **A starved OSD.** One process wrote seven tiles of 16 MiB as a facet does, and read them back. Ceph had nine OSDs and a 4+2 code on one crowded machine, and one OSD was stopped and resumed in turn.
 The two ways took turns, six times each.

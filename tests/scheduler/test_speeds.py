@@ -38,7 +38,9 @@ class TestVerdicts:
     def test_a_node_that_is_less_slow_takes_more_probes(self) -> None:
         assert not probed(*[3] * PROBES).slow(PROBES)
         assert probed(*[3] * 10).slow(10) == {SLOW: 3}
-        assert not probed(*[1.9] * 1000).slow(1000)
+
+    def test_a_node_is_not_slow_because_its_probes_share_a_core(self) -> None:
+        assert not probed(*[2.3] * 1000).slow(1000)
 
     def test_hiccups_make_no_node_slow(self) -> None:
         assert not probed(*[1000, 1, 1] * 100).slow(300)

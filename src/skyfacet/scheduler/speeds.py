@@ -9,14 +9,14 @@ from collections import deque
 from statistics import median
 from typing import NamedTuple
 
-SLOW = 2.0
-"""A node is slow if it takes over so many times as long as its peers. If it were any quicker, the
-peer that took its facet as a second one would end later still."""
+SLOW = 2.5
+"""A node is slow if it takes over so many times as long as its peers. It must be over 2, since the
+peer that takes its facet may then have two, and since a probe may merely have to share a core."""
 
 PROBES, PEERS = 3, 3
 """The fewest probes that can show a node to be slow, and the fewest peers to compare it with."""
 
-FAR_SLOWER = 2 * SLOW
+FAR_SLOWER = 4.0
 """So slow a node is found by `PROBES` probes, and is worth leaving in the middle of a pass."""
 
 FIRST_HOLD, LONGEST_HOLD = 60.0, 960.0
