@@ -176,7 +176,7 @@ def _with_delta_or_read(imager: Imager, attempt: Attempt, stage: SelfcalStage) -
 def _with_round(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
     data, cleaning = imager.settings.data, stage.cycle.cleaning
     place = _latest(imager, stage).place + 1
-    if screening.has_screens(attempt) and attempt.rounds[-1].data.thin:
+    if attempt.rounds[-1].data.thin:
         cleaning = screening.in_one_round(cleaning)
     return imager.major_cycles(attempt, stage.series, data, cleaning, range(place, place + 1))
 

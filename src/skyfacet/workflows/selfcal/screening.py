@@ -176,7 +176,7 @@ def above_any_halos(attempt: Attempt, cleaning: Cleaning) -> Cleaning:
 
 
 def in_one_round(cleaning: Cleaning) -> Cleaning:
-    """Return settings that reach the noise under the peaks which screens give back to sources."""
+    """Return settings that reach the noise under the few peaks which settled gains leave."""
     is_usual = cleaning.mgain == FINAL_CLEANING.mgain
     return replace(cleaning, mgain=_DEEPER_GAIN) if is_usual else cleaning
 
