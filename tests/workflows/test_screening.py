@@ -35,6 +35,7 @@ def next_solve(state: Stepped, rms: float, **solved: float) -> tuple[Stepped, bo
     [
         ({"peaks_lost": 0.02, "rest_snr": 30}, True),
         ({"peaks_lost": 0.02, "rest_snr": 6}, False),
+        ({"peaks_lost": 0.7, "rest_snr": 30, "change": 0.6}, False),
         ({"peaks_lost": 5e-4, "rest_snr": 300}, False),
         ({"new_directions": 8, "rest_snr": 100}, True),
         ({"new_directions": 8, "outside_sources": 2, "rest_snr": 100}, False),

@@ -24,6 +24,7 @@ _WORTH_A_LOOK = 1e-3
 """The share of their peaks that bright sources would lose without gains of their own. That is
 phases of 2 degrees, below which a screen changes little and costs as much as ever."""
 
+_STILL_WRONG = 0.2  # radians of change in the common gains, whose errors then pass for a loss
 _LEAST_EXPECTED = 2.0  # half of the signal that a trial must show, as it is known no better
 _CLEARER = 2.0  # times the signal that was expected of a trial which found no screens
 _WITHIN_NOISE = 1.0  # the chi squared of a step of the screens, for each of their unknowns
@@ -62,7 +63,8 @@ def _expected_signal(solves: Sequence[Figures]) -> float:
     The directions measure the variance of the phases, as a loss of their peaks. Screens see those
     phases through the rest of the sky, whose signal to noise the last of the `solves` has measured.
     """
-    lost = next((each["peaks_lost"] for each in solves[::-1] if "peaks_lost" in each), 0)
+    measured = (each for each in solves[::-1] if each.get("change", 0) < _STILL_WRONG)
+    lost = next((each["peaks_lost"] for each in measured if "peaks_lost" in each), 0)
     return lost * solves[-1].get("rest_snr", 0) ** 2 if lost > _WORTH_A_LOOK else 0.0
 
 

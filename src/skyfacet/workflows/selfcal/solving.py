@@ -27,6 +27,7 @@ with whole steps it would change its sign for ever."""
 
 MAX_FIRST_REFINEMENTS = 4
 
+_HAS_BRIGHTEST = 0.15  # the `_depth` at which a large array's second model may give directions
 _READS_TO_FOLLOW = 4  # a move of the sky: one shows it, and three rounds reach the noise again
 
 
@@ -64,8 +65,7 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
     if not refinement:
         return replace(solver, pooling=attempt.pooling if stage.cycle.adaptive else 1)
     if rounds and not attempt.amplitudes_wait:
-        depth = rounds[-1].statistics["threshold"] / (rounds[0].statistics["peak"] or 1)
-        complete |= depth < safeguards.SHALLOW_ENOUGH
+        complete |= _depth(attempt) < safeguards.SHALLOW_ENOUGH
     # Each search sees deeper than the last, as the residual falls.
     searches = major_cycle.place in (0, 2) or attempt.has_found_outside_source
     searches |= screening.have_just_settled(attempt)  # its sample shows what they leave
@@ -75,8 +75,8 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
         # After an even one it may be the only pass, so it makes the whole step.
         searches = major_cycle.place > 0 or settings.samples_evenly
         is_damped = major_cycle.place > 0 or not settings.samples_evenly
-    # A large array's PSF is so clean that its second model already has the bright sources right.
-    mature = len(rounds) > (1 if settings.wider else 2) or is_deep or bool(settings.branch)
+    mature = len(rounds) > 2 or is_deep or bool(settings.branch)
+    mature = mature or bool(settings.wider and len(rounds) > 1 and _depth(attempt) < _HAS_BRIGHTEST)
     refinement = replace(
         refinement,
         model_moves=not is_deep,
@@ -203,6 +203,11 @@ def as_evidence(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> 
 def doubt_of_positions(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> str | None:
     centred = is_centred(settings, attempt)
     return safeguards.reason_to_doubt_positions(as_evidence(settings, attempt, solve), centred)
+
+
+def _depth(attempt: Attempt) -> float:
+    """Return the last round's threshold, over the peak that the first found."""
+    return attempt.rounds[-1].statistics["threshold"] / (attempt.rounds[0].statistics["peak"] or 1)
 
 
 def _is_late(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
