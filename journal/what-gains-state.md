@@ -45,7 +45,7 @@ Figures are for 24 antennas. In the first sky a source goes from 20 to 28 Jy, be
 | let a changed direction keep its mean amplitude until the last pass, with levels from the fitted steps | 0.90, 1.0 | 0.97, 0.95 | Those steps are shortened where parts overlap, so the level lags |
 | **that, with levels from the plain sums** | 0.99, 1.0 | 0.99, 0.94 | |
 
-A self-calibration cannot be told to take its model's scale: that model moves, and amplitudes would follow whatever it lacks. So its night is rescaled where it joins a field, by comparing the two runs' fluxes at the field's 32 brightest compact sources. A flux is the peak of the model plus the residual, both under [one beam that suits either run](bugs/a-compact-night-is-brightened.md), since [the models alone differ by how deeply they were cleaned](bugs/a-night-moves-the-deep-flux-scale.md).
+A self-calibration cannot be told to take its model's scale: that model moves, and amplitudes would follow whatever it lacks. So its night is rescaled where it joins a field, by comparing the two runs' fluxes at the field's 32 brightest compact sources. A flux is the peak of the model plus the residual, both under [one beam that suits either run](bugs/a-compact-night-is-brightened.md), since [the models alone differ by how deeply they were cleaned](bugs/a-night-moves-the-deep-flux-scale.md). The ratio must [hold under a wider beam too](bugs/a-night-that-sees-halos-is-dimmed.md).
 Resolved ones gave a false ratio for a night that lacked short baselines. Judging that by each source's island left too few, since a multiscale model joins most of them.
 Later additions, and jobs that subtract the field, take the recorded ratio. A job with that one table alone applies it as it is, so that its export agrees, and warns.
 

@@ -142,6 +142,17 @@ def test_a_night_of_a_lower_resolution_keeps_its_scale(survey, factor):
         assert float(warning.split("fluxes ")[1].split()[0]) == pytest.approx(factor, rel=0.02)
 
 
+@pytest.mark.parametrize(("halo", "factor"), [(1, 1), (0, 1.3)], ids=["halos", "too bright"])
+def test_a_field_without_short_baselines_rescales_a_night_only_by_its_points(survey, halo, factor):
+    points = tuple(each._replace(flux=0.6 + each.flux / 2) for each in FIELD)
+    sky = points + tuple(each._replace(width=10) for each in points) * halo
+    first = replace(MONDAY, sources=sky, **STILL)
+    night = replace(TUESDAY, sources=tuple(e._replace(flux=factor * e.flux) for e in sky))
+    deep = survey.run(f"invert {survey.name(first)} {PIXELS} {CLEAN} --min-uv 1800lambda")
+    added = survey.client.status(survey.add(night, deep, gains=survey.first(night)))
+    assert ("rescaled" in added.warning_codes) == (factor != 1)
+
+
 def test_blobs_that_were_hardly_cleaned_are_not_taken_for_points(survey):
     blobs = tuple(each._replace(flux=1, width=9) for each in FIELD)
     first, second = (replace(each, sources=blobs, **STILL) for each in (MONDAY, TUESDAY))

@@ -2,6 +2,7 @@
 
 import math
 from functools import partial
+from itertools import takewhile
 
 import numpy as np
 import scipy
@@ -39,6 +40,8 @@ _SMOOTH_PIXELS = 4.0  # across the narrowest beam under which a point between pi
 _MOST_PIXELS = 200.0  # across the widest, beyond which too little of the finer image is compact
 _LEAST_HEIGHT = 0.1  # of a smoothed PSF: with less, a run has no baselines as short as the other's
 _REACH = 3.0  # beams about a source, which are read
+_WIDER = 2.0  # times the first beam, for the second
+_BIAS_OF_SHAPE = 3.0  # of a ratio of peaks, over its change from the first beam to the second
 
 
 def tied_band(builder: WorkflowBuilder, new: NewSolve, model: StoredImage) -> Span | None:
@@ -116,9 +119,8 @@ def recorded_scale(field: Run, gains: str) -> float:
 def _measured_scale(builder: WorkflowBuilder, field: Run, night: Run) -> float | None:
     """Compare two runs' fluxes at the field's brightest sources. None is no clear difference.
 
-    Both are given one beam, which encloses their own and is smooth on either's pixels. What a clean
-    has left keeps that run's sidelobes and band. Its error is alike for all the sources, so it is
-    allowed for beside their scatter.
+    Both are given one beam, which encloses their own and is smooth on either's pixels. That matches
+    their longest baselines. A wider beam then shows what only the shortest of one have seen.
     """
     runs = builder.context.runs
     ours, theirs = (runs.manifest(each, "model").image for each in (night, field))
@@ -133,15 +135,34 @@ def _measured_scale(builder: WorkflowBuilder, field: Run, night: Run) -> float |
         return None
     places = _apart(_brightest_points(builder, field, theirs), beam.major)
     measured = [_peaks_at(builder, each, places, shared, beam) for each in (night, field)]
-    parts = np.array([peaks for peaks, _ in measured])
-    parts = parts[:, (parts.sum(axis=2) > 0).all(axis=0)]
-    now, before = fluxes = parts.sum(axis=2)
-    noise = _NOISE_OF_FLUX * math.hypot(*(own for _, own in measured))
-    if not (found := agreement_of(now / before, noise / before)):
+    return _common_factor(*map(np.array, zip(*measured, strict=True)))
+
+
+def _common_factor(parts: Floats, noises: Floats) -> float | None:
+    """Return the factor by which two runs' peaks differ, if that is beyond all its errors.
+
+    A change of scale is the same under any beam. A ratio that changes with the beam comes from
+    structure that the runs see differently, so such a source loses its vote. Errors that are alike
+    for all the sources do not show in their scatter, and are allowed for beside it: what is left
+    of that change, and the sidelobes and band that each run's residual keeps.
+
+    Args:
+        parts: [run, beam, source, 2], see `_peaks_at`.
+        noises: [run, beam], of their sums.
+    """
+    parts = parts[:, :, (parts.sum(axis=3) > 0).all(axis=(0, 1))]
+    now, before = fluxes = parts.sum(axis=3)
+    noise, wide_noise = _NOISE_OF_FLUX * np.hypot(*noises)[:, None] / before
+    ratios, wide_ratios = now / before
+    changes = np.log(wide_ratios / ratios)
+    unlike = np.maximum(np.abs(changes) - wide_noise / wide_ratios, 0)
+    errors = np.hypot(noise, _BIAS_OF_SHAPE * unlike * ratios)
+    if not (found := agreement_of(ratios, errors)):
         return None
-    uncleaned = np.average(parts[..., 1] / fluxes, axis=1, weights=before)
-    doubt = _SIGMAS * found.error + _ERROR_OF_RESIDUAL * abs(uncleaned[0] - uncleaned[1])
-    return found.ratio if abs(math.log(found.ratio)) > doubt else None
+    change = np.average(changes, weights=~found.changed / errors**2)
+    uncleaned = np.average(parts[:, 0, :, 1] / fluxes[:, 0], axis=1, weights=before[0])
+    alike = _BIAS_OF_SHAPE * abs(change) + _ERROR_OF_RESIDUAL * abs(uncleaned[0] - uncleaned[1])
+    return found.ratio if abs(math.log(found.ratio)) > _SIGMAS * found.error + alike else None
 
 
 def _beam_of(builder: WorkflowBuilder, run: Run) -> Beam:
@@ -152,27 +173,31 @@ def _beam_of(builder: WorkflowBuilder, run: Run) -> Beam:
 
 def _peaks_at(
     builder: WorkflowBuilder, run: Run, places: list[Direction], band: Span, beam: Beam
-) -> tuple[Floats, float]:
-    """Measure a run's peak near each place, as if it were restored with a wider `beam`.
+) -> tuple[Floats, Floats]:
+    """Measure a run's peak near each place, as if restored with `beam` and with a wider one.
 
     Only the sum of the model's and the residual's parts is the same however deep its clean went.
-    The peak is sought since a self-calibration may have moved it.
+    The peak is sought since a self-calibration may have moved it. A run that has no baselines
+    for the wider beam sees only points, so it has the same peaks under both.
 
     Returns:
-        [place, 2], those parts in Jy/beam, or zeros beyond the image; and the noise of their sum.
+        [beam, place, 2], those parts in Jy/beam, or zeros beyond the image; and [beam], the noise
+        of their sum.
     """
     store, runs, own_beam = builder.context.store, builder.context.runs, _beam_of(builder, run)
     products = "model", "residual", run.step.inputs.get("psf") or "psf"
     model, residual, psf = (runs.manifest(run, each).image for each in products)
     assert model and residual and psf
-    image, peaks = residual.geometry, np.zeros((len(places), 2))
-    height = smoothed_peak(partial(read_region, store, psf), psf.geometry, own_beam, beam)
-    if height < _LEAST_HEIGHT:
-        return peaks, math.inf
+    image, peaks = residual.geometry, np.zeros((2, len(places), 2))
+    height_of = partial(smoothed_peak, partial(read_region, store, psf), psf.geometry, own_beam)
+    wide = Beam(_WIDER * beam.major, _WIDER * beam.minor, beam.angle)
+    beams = [(each, height_of(each)) for each in (beam, wide)]
+    if not (beams := [*takewhile(lambda each: each[1] >= _LEAST_HEIGHT, beams)]):
+        return peaks, np.full(2, math.inf)
     steps = beam.minor / image.pixel * np.mgrid[_SEARCH, _SEARCH].reshape(2, -1)
     reach = math.ceil(_REACH * beam.major / image.pixel)
     components = partial(mean_pixels, store, model, np.linspace(*band, 9))
-    for own, place in zip(peaks, places, strict=True):
+    for own, place in zip(peaks.swapaxes(0, 1), places, strict=True):
         l, m, _ = direction_cosines(*place, model.pointing.direction).tolist()
         middle = np.array([m, -l]) / image.pixel + image.size / 2
         if (
@@ -183,12 +208,16 @@ def _peaks_at(
         rows, columns = (
             slice(max(round(e) - reach, 0), min(round(e) + reach + 1, image.size)) for e in middle
         )
-        left = smoothed(read_region(store, residual, rows, columns), own_beam, beam, image.pixel)
-        planes = convolved_region(components, (rows, columns), beam, image), left / height
+        left = read_region(store, residual, rows, columns)
         at = steps + (middle - [rows.start, columns.start])[:, None]
-        parts = np.array([scipy.ndimage.map_coordinates(e, at, order=5) for e in planes])
-        own[:] = parts[:, parts.sum(axis=0).argmax()]
-    return peaks, run.step.statistics["noise"] * smoothed_noise(own_beam, beam) / min(height, 1)
+        for index, (each, height) in enumerate(beams):
+            cleaned = convolved_region(components, (rows, columns), each, image)
+            planes = cleaned, smoothed(left, own_beam, each, image.pixel) / height
+            parts = np.array([scipy.ndimage.map_coordinates(e, at, order=5) for e in planes])
+            best = parts.sum(axis=0).argmax()
+            own[index:], at = parts[:, best], at[:, [best]]
+    gains = [smoothed_noise(own_beam, each) / min(height, 1) for each, height in beams]
+    return peaks, run.step.statistics["noise"] * np.array([gains[0], gains[-1]])
 
 
 def _apart(places: list[Direction], least: float) -> list[Direction]:
