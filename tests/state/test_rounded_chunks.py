@@ -149,6 +149,15 @@ def test_smoothed_noise_and_slow_fringes_cost_few_bytes():
     assert len(encoded(chunk, 10)) < 1.2 * len(encoded(plain, 10))
 
 
+@pytest.mark.parametrize(
+    ("rows", "channels", "flagged"), [(1500, 64, 0.3), (1500, 128, 0.5), (800, 256, 0.5)]
+)
+def test_noise_with_scattered_flags_takes_no_more_bits(rows, channels, flagged):
+    chunk = even_noise(rows, channels)
+    chunk.weights[:] = np.random.default_rng(4).random((rows, channels)) > flagged
+    assert len(encoded(chunk, 10)) < 1.05 * len(encoded(chunk, 10, evenly=True))
+
+
 def test_only_the_rows_that_need_more_bytes_get_them_and_chunks_are_still_told_apart():
     usual, loud = even_noise(), even_noise()
     loud.visibilities[5, 7], loud.visibilities[9, 7], loud.weights[11, 3] = 1e4, 1e12, 1e9

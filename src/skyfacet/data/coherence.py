@@ -10,6 +10,7 @@ fast they turn. Only phases are correlated and sizes are medians, so a bright li
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -49,6 +50,15 @@ def measure_noise(values: Values) -> Noise:
     quiet = np.argsort(medians, kind="stable")[: (len(medians) + 1) // 2]
     level = float(np.median(medians[quiet])) / (_MEDIAN_SIZE * math.sqrt(2))
     return Noise(level, *_coherence(_phases(steps[quiet])))
+
+
+def pooled(parts: Sequence[Noise]) -> Noise:
+    """Join the measurements of separate rows, which should all be as noisy."""
+    if not (telling := [each for each in parts if each.error < math.inf]):
+        return parts[0]
+    levels, coherences, errors = np.transpose(telling)
+    coherence, weight = np.average(coherences, weights=errors**-2, returned=True)
+    return Noise(float(np.median(levels)), float(coherence), float(weight) ** -0.5)
 
 
 def _coherence(phases: Values) -> tuple[float, float]:

@@ -33,13 +33,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk
-from skyfacet.data.coherence import measure_noise
+from skyfacet.data.coherence import Noise, measure_noise, pooled
 from skyfacet.errors import BadInputError
 from skyfacet.state.chunks import _native
 from skyfacet.store import Bytes
 
 _WHOLE = 0  # the bits of a row that is not rounded
-_PAIRS = 2**19  # of samples in one row, of which about so many are measured for a chunk's noise
+_PAIRS = 2**19  # of samples in one row, of which about so many are measured at a time
 _MOST_COHERENCE = 0.015  # of what is taken for noise. Dozens of equal sources have more
 _STATED_STEP = 0.25  # the coarsest, over the noise that a weight states
 
@@ -163,13 +163,20 @@ def _coarsest_step(
     """Return the coarsest step for samples that are scaled to a weight of 1.
 
     That is about twice the step of a row of plain noise with so many bits, or 0 if the chunk does
-    not show its noise. `largest` has each row's largest weight.
+    not show its noise. Its rows are measured in parts, until they have shown it or no more of them
+    could. `largest` has each row's largest weight.
     """
     rows = np.flatnonzero(largest)
-    rows = rows[:: 1 + len(rows) // max(32, _PAIRS // max(values.shape[1], 16) ** 2)]
-    roots = np.sqrt(weights[rows], dtype=float)
-    noise = measure_noise(np.where(roots > 0, values[rows], 0) * roots)
-    if noise.coherence + 2 * noise.error > _MOST_COHERENCE:
-        return 0
-    # Few digits are kept, so that the last ones, which may differ among processors, decide nothing.
-    return min(float(f"{noise.level:.2g}") / 2 ** (bits - 4), _STATED_STEP)
+    count = 1 + len(rows) // max(32, _PAIRS // max(values.shape[1], 16) ** 2)
+    parts = list[Noise]()
+    for first in range(count):
+        roots = np.sqrt(weights[own := rows[first::count]], dtype=float)
+        parts.append(measure_noise(np.where(roots > 0, values[own], 0) * roots))
+        noise = pooled(parts)
+        if noise.coherence + 2 * noise.error <= _MOST_COHERENCE:
+            # Few digits are kept, so that the last, which differ among processors, decide nothing.
+            return min(float(f"{noise.level:.2g}") / 2 ** (bits - 4), _STATED_STEP)
+        least_error = noise.error * (len(parts) / count) ** 0.5  # once all the rows are measured
+        if max(noise.coherence - 3 * noise.error, 0) + least_error > _MOST_COHERENCE:
+            break
+    return 0
