@@ -8,6 +8,7 @@ from skyfacet.science.calibration.safeguards import (
     ModelPeak,
     SourceSums,
     ghost_share,
+    model_confirms,
     model_vouches,
 )
 
@@ -62,9 +63,29 @@ def test_nor_for_gains_that_dim_the_sources_which_the_data_had(calibrated, uncal
     assert model_vouches(ModelPeak.figures(peaks, 1e-3)) == vouches
 
 
+@pytest.mark.parametrize(("scale", "coherence"), [(10, 1), (1, 0.6), (0.3, 0.4)])
+def test_nor_if_the_model_is_on_another_scale(scale, coherence):
+    given, uncalibrated = scale * np.array([8, 1, 0.3]), coherence * np.array([0.1, 1, 0.3])
+    peaks = map(ModelPeak, given, (1, 0.2, 0.05), uncalibrated)
+    assert not model_vouches(ModelPeak.figures(peaks, 1e-3))
+
+
+@pytest.mark.parametrize(("flux", "offset", "is_borne_out"), [(0.5, 0.4, True), (4, 3.5, False)])
+def test_the_slopes_of_displaced_sources_do_not_bear_a_model_out(flux, offset, is_borne_out):
+    """Their heights at the model's places are in about its proportions, as chance may have it."""
+
+    def points(*sources):
+        y, x = np.indices((32, 32))
+        return sum(f * np.exp(-((y - row) ** 2 + (x - at) ** 2) / 6) for row, at, f in sources)
+
+    given, image = points((8, 8, 8), (22, 20, 0.5)), points((8, 8, 8), (22, 20 + offset, flux))
+    found = ModelPeak.figures(ModelPeak.brightest(given, image, 0 * image, np.s_[:, :]), 1e-3)
+    assert found["model_proportion"] > 0.9
+    assert model_confirms(found) == model_vouches(found) == is_borne_out
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/a-faded-source-moves-the-sky.md"
 )
-def test_nor_if_the_model_is_on_another_scale():
-    peaks = map(ModelPeak, (80, 10, 3), (1, 0.2, 0.05), (0.1, 1, 0.3))
-    assert not model_vouches(ModelPeak.figures(peaks, 1e-3))
+def test_nor_if_the_false_source_is_the_only_peak_of_the_model():
+    assert not model_vouches(ModelPeak.figures([ModelPeak(30, 1, 0.02)], 1e-3))

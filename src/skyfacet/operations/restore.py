@@ -192,7 +192,7 @@ class Restore(ResidualOperation):
             statistics |= SourceSums.shares(sums)
         if self.given_model:
             peaks = (peak for each in gathered.reports for peak in each.model_peaks)
-            statistics |= ModelPeak.figures(peaks, statistics["rms"])
+            statistics |= ModelPeak.figures(peaks, statistics["rms"], self.rival_rms)
         manifest = replace(manifest, sources_have_indices=True, sources_have_islands=True)
         manifest = replace(manifest, sources=sources, sources_have_fits=True)
         return Result(replace(manifest, transients=materials.transients), statistics)

@@ -73,7 +73,7 @@ MUCH_INTERFERENCE = 0.02
 _MODEL_PEAKS = 16
 _HIGHEST_GHOST = 0.5  # of the brightest source, whose loss no errors may excuse
 _ARTEFACTS = 0.05  # of the brightest source, which fainter peaks of a model or an image may be
-_MATCHED, _DIMMED = 0.25, 0.75  # of a model's peaks: an image that errs by less, or has less
+_DIMMED = 0.75  # of the brightness that some peaks have without gains, or a pixel away
 _TRUE_PROPORTION, _ROUGH_PROPORTION = 0.9, 0.5
 
 Figures = Mapping[str, float]
@@ -293,6 +293,7 @@ class ModelPeak(NamedTuple):
     given: float  # Jy/beam
     calibrated: float
     uncalibrated: float
+    beside: float = 0.0  # the highest of the calibrated image within one pixel
 
     @classmethod
     def brightest(
@@ -301,22 +302,27 @@ class ModelPeak(NamedTuple):
         """Return the largest peaks of either sign in the `inner` part of three images of a box."""
         sizes = np.abs(given)
         peaks = ((sizes > 0) & (sizes == scipy.ndimage.maximum_filter(sizes, 3)))[inner]
-        rows = np.transpose([each[inner][peaks] for each in (given, calibrated, uncalibrated)])
+        images = given, calibrated, uncalibrated, scipy.ndimage.maximum_filter(calibrated, 3)
+        rows = np.transpose([each[inner][peaks] for each in images])
         return [*map(cls._make, rows[np.argsort(-np.abs(rows[:, 0]))[:_MODEL_PEAKS]].tolist())]
 
     @classmethod
-    def figures(cls, peaks: Iterable["ModelPeak"], rms: float) -> dict[str, float]:
+    def figures(
+        cls, peaks: Iterable["ModelPeak"], rms: float, rival_rms: float = 0.0
+    ) -> dict[str, float]:
         """Return how far each image is from the model, and how well the first has its proportions.
 
         Gains can put any one bright source on a model's peak, but cannot give it the model's other
         sources too. `model_proportion` is 1 if those are on the same scale as the brightest, and 0
         if they are absent. It is left out if they are too faint to tell beside the image's `rms`.
         `model_support` is positive if the gains have put light on the model's peaks.
-        `model_dimmed` is 1 if the data had those other sources, and the gains have dimmed them.
+        `model_dimmed` is 1 if the gains have dimmed those other sources which the image without
+        them has, beside its `rival_rms`. It takes only their places from the model, and so does
+        `model_missed`, which is 1 if those lie on the slopes of sources and not on their peaks.
         """
         largest = sorted(peaks, key=lambda each: (abs(each.given), each), reverse=True)
         rows = np.array(largest[:_MODEL_PEAKS] or [ModelPeak(0, 0, 0)], float)
-        given, calibrated, uncalibrated = rows.T
+        given, calibrated, uncalibrated, beside = rows.T
         chief = np.arange(len(rows)) == calibrated.argmax()
         expected = given[~chief] * (calibrated.max() / (given[chief].sum() or 1))
         found = {
@@ -328,16 +334,19 @@ class ModelPeak(NamedTuple):
             ratio = max(float(calibrated[~chief] @ expected / (expected @ expected)), 0.0)
             ratio *= bool(given[chief].sum() > 0)
             found["model_proportion"] = ratio if ratio < 1 else 1 / ratio
-        others, ours, theirs = rows[~chief].T
-        size = math.hypot(*others)
-        if _SOURCE_SIGMAS * rms < size and math.dist(theirs, others) < _MATCHED * size:
-            found["model_dimmed"] = float(ours @ others < _DIMMED * (theirs @ others))
+        for name, other, least in (
+            ("model_dimmed", uncalibrated, VISIBLE_SIGMAS * max(rms, rival_rms)),
+            ("model_missed", beside, _SOURCE_SIGMAS * rms),
+        ):
+            theirs = other.clip(0) * (~chief & (given > 0))
+            if theirs.max() > least:
+                found[name] = float(calibrated @ theirs < _DIMMED * (theirs @ theirs))
         return found
 
 
 def model_confirms(image: Figures) -> bool:
     """Return whether an image has the sources of the model that the user gave, in proportion."""
-    return image.get("model_proportion", 0) > _TRUE_PROPORTION
+    return image.get("model_proportion", 0) > _TRUE_PROPORTION and not image.get("model_missed")
 
 
 def model_vouches(image: Figures) -> bool:
@@ -347,10 +356,11 @@ def model_vouches(image: Figures) -> bool:
     be brighter on them than the image without gains is, and nearer to the model: twice as near if
     it is seen to lack those sources. See `ModelPeak`.
 
-    True gains dim no source. Those that do have moved the sky onto a source that the data lack.
+    True gains dim none of the model's other sources, and leave none beside its place. Those that do
+    have moved the sky onto a source that the data lack, unless they only changed its scale.
     """
-    if image.get("model_dimmed"):
-        return False
+    if image.get("model_dimmed") or image.get("model_missed"):
+        return model_confirms(image)
     if image.get("model_proportion", 0) > _ROUGH_PROPORTION:
         return True
     if not image.get("model_support", 0) > 0:
