@@ -437,11 +437,11 @@ def measure(
         terms[name] = sampled.sum() * shape / np.sum(shape) if np.any(shape) else sampled
     slow = terms.pop("slow", np.zeros(0))
     in_all = np.sum([terms[name] for name in sorted(terms)] or [[]], axis=0)
-    # The screens' squares follow a unit's area, as its transform does, and not its visibilities.
-    known = np.array([(1, each.visibilities / each.planned_seconds) for each in samples])
-    (of_planned, of_visibility), _ = nnls(
-        known, np.multiply([e.other_seconds for e in samples], weights)
-    )
+    # The rest of a unit's time is that of its chunks, one by one. But a visibility's share of the
+    # screens' squares is larger in a sparse unit, much as its share of the transform is.
+    densities = plan.sizes[units] / plan.transform_costs[units]
+    rest = densities * [each.other_seconds / each.visibilities for each in samples]
+    (of_planned, of_visibility), _ = nnls(np.c_[np.ones(len(units)), densities], rest)
     return PassCosts(
         transform_seconds=float(plan.transform_costs.sum())
         * float(mean.transform_seconds / mean.planned_seconds + of_planned),
