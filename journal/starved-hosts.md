@@ -55,6 +55,24 @@ Each command times the real operation afresh on a crowded machine, which is why 
 Starved, it took 99 to 109 s now and 100 to 110 before, so it shows no gain.
 Six machines at a third of their speed add 17% to the PSF of 30 s, both before and now: what their facets gain, the six heirs with two each lose.
 
+## On the real system
+
+    python -m benchmarks.starved_host standin --set extended=0 --set dumps=28 --gridder-memory 700MiB --facet-memory 1200MiB
+
+Eight nodes of one gridder shared six crowded cores, so the starved node's share went to the others. Its processes ran for 5 ms in every 60. Each row is one pair of passes, with new data.
+Counts were exact. Images were within 5e-11 of the undisturbed ones, or within 3e-8 of a direct sum, and predictions within 1e-7 of the reference.
+
+| seconds, undisturbed and starved | before | now |
+|---|---|---|
+| invert, from 20%, with 40 dumps and no warming up | 63.6, 70.0: +10% | 51.0, 55.4: +9% |
+| invert, from 60% | 29.6, 32.0: +8% | 39.5, 46.8: +18% |
+| predict, from 30% | 22.5, 22.0: -2% | 17.7, 18.9: +7% |
+| the same with 40 dumps and no warming up | | 44.7, 30.8: -31% |
+
+The aim is met, and the facets moved every time. **But this shows no gain.** On eight nodes the old probes were already 3 s apart, and small facets are quickly saved. The last row shows how much other users' load changed a pass.
+A self-calibration of 29 steps on four even nodes of that machine raised no alarm, even with the threshold at twice.
+A simulated campaign of 1,000 faults, in which nodes were also made to look slow at random, broke no promise.
+
 ## What is left
 
 - **A host that is starved late in a pass, on slow links, misses the aim of 30%.** Its facet exists only there. Either its starved cores make the FFTs, or the heir pulls the whole pass again, which takes 10 to 17 s at 160 MB/s.
