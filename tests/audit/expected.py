@@ -14,6 +14,7 @@ from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.science.calibration.residuals.outliers import find_limits
 from skyfacet.science.calibration.residuals.sweep import Rows
 from skyfacet.science.deconvolution import restoring
+from skyfacet.science.deconvolution.edge_points import PSF_SIDE, Edges
 from tests.audit import long_nights, nights, polarised_nights
 from tests.audit.chains import Chain
 from tests.audit.sky import REFERENCE
@@ -72,19 +73,24 @@ class Pixels(NamedTuple):
         return self.scale + misses - misses.clip(-self.doubt, self.doubt), self.scale
 
 
-def without_ripples(model: np.ndarray, residual: np.ndarray, beam: Line) -> Iterator[np.ndarray]:
+def without_ripples(
+    model: np.ndarray, residual: np.ndarray, psf: np.ndarray | None, beam: Line
+) -> Iterator[np.ndarray]:
     """What restoring adds around points above 500 sigma, if the beam is under 3.2 pixels wide.
 
     The fit is the product's own. Each box measures its own sigma, so there are two answers, for the
     least and the most that this may be.
     """
     noise = 1.4826 * np.median(abs(residual - np.median(residual)))
+    size, drawing = len(model), (Beam(**beam), nights.PIXEL)
+    middle = slice(max(size - PSF_SIDE, 0) // 2, (size + PSF_SIDE) // 2)
+    edges = None if psf is None else Edges(np.s_[0:size, 0:size], psf[middle, middle])
+    plain = np.float64(residual + restoring._convolved(np.float32(model), *drawing))
     for sigmas in (350, 700):
-        added = np.zeros(model.shape)
-        narrow = beam["minor"] < 3.2 * nights.PIXEL
-        for patch in restoring.bright_patches(model, sigmas * noise) if narrow else ():
-            restoring._remove_ringing(added, model, [patch], Beam(**beam), nights.PIXEL)
-        yield added
+        redrawn = plain.copy()
+        if beam["minor"] < 3.2 * nights.PIXEL:
+            restoring._redraw_points(redrawn, residual, model, sigmas * noise, *drawing, edges)
+        yield redrawn - plain
 
 
 class Data:

@@ -404,7 +404,11 @@ class TeamJudge(Judge):
         places = [each[:: 1 + len(each) // 500] for each in model[:2]]
         y, x = (np.clip([*places[k], *places[k] + 1 + k, 7], 0, size - 1) for k in (0, 1))
         residual, pixels = self._image(path, sound["image"])[:size, :size], pixels[:size, :size]
-        least, most = (each[y, x] for each in without_ripples(pixels, residual, beam))
+        psfs = (e["name"] for e in earlier if e["kind"] == "psf" and not e["expired"])
+        read = (each for each in psfs if self._reads(f"{path}/manifest", each))
+        own = [each for each in read if self._stored(path, each)["beam"] == beam]
+        psf = self._image(path, own[-1]) if own else None
+        least, most = (each[y, x] for each in without_ripples(pixels, residual, psf, beam))
         right = residual[y, x] + nights.beam_sums(model, beam, y, x) + (least + most) / 2
         if table and table.chain:  # what was subtracted on the edge is restored too
             stored = self._stored(path, sound["image"])

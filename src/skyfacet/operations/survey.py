@@ -19,6 +19,7 @@ from skyfacet.science.calibration.gains.directions import SubtractedTransient, T
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.sources.patches import cosines_of
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
+from skyfacet.science.deconvolution.edge_points import Edges
 from skyfacet.science.deconvolution.filters import mix
 from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import (
@@ -58,6 +59,7 @@ class CleaningInputs:
     outside: tuple[tuple[float, ...], ...] = ()
     """What the gains subtracted: l, m, and Jy in each of the `joined` and the whole band."""
     transients: tuple[SubtractedTransient, ...] = ()  # that the residual lacks
+    edges: Edges | None = None  # if bright points there are to be redrawn
     goes_on: bool = False  # see `ResidualOperation`
 
 
@@ -157,7 +159,8 @@ class FacetBoxes:
 
     def restored(self, scene: BoxImages) -> Pixels:
         """Return a box's residual plus its model convolved with the beam, in Jy/beam."""
-        return restore(scene, self.materials.beam, self._facet.job.layout.image.pixel)
+        pixel = self._facet.job.layout.image.pixel
+        return restore(scene, self.materials.beam, pixel, self.materials.edges)
 
     def add_transient(
         self, scene: BoxImages, beam: Beam, restored: Pixels, source: Transient, flux: float
@@ -286,10 +289,12 @@ class ResidualOperation(PerFacet):
         )
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
+        pixel = facet.job.layout.image.pixel
+
         def measure(scene: BoxImages) -> ResidualStatistics:
             found, core = at_once(
                 lambda: scene.survey(self.cleaning.negative),
-                lambda: restore_core(scene, materials.beam, facet.job.layout.image.pixel),
+                lambda: restore_core(scene, materials.beam, pixel, materials.edges),
             )
             return replace(
                 found,

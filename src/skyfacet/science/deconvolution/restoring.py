@@ -18,6 +18,7 @@ from skyfacet.science.deconvolution.deblending import (
     SourcePixels,
     separate_sources,
 )
+from skyfacet.science.deconvolution.edge_points import Edges, redraw_edge_points
 from skyfacet.science.deconvolution.filters import highest_near, mix
 from skyfacet.science.deconvolution.gaussian_fits import fit_gaussian
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
@@ -185,28 +186,56 @@ def _quadratic_form(beam: Beam, pixel: float) -> tuple[float, float, float]:
     )
 
 
-def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
+def restore(scene: BoxImages, beam: Beam, pixel: float, edges: Edges | None = None) -> Pixels:
     """Return a box's restored image in Jy/beam: the residual plus the model convolved with the
-    beam.
+    beam. Bright points at the image's `edges` are redrawn only if those are given.
     """
-    return _restored(scene.residual, scene.model, scene.noise, beam, pixel)
+    edges = edges and edges.within(scene.box.whole)
+    return _restored(scene.residual, scene.model, scene.noise, beam, pixel, edges)
 
 
-def restore_core(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
+def restore_core(scene: BoxImages, beam: Beam, pixel: float, edges: Edges | None = None) -> Pixels:
     """Return the core of that image, for which most of the margin is not needed."""
     reach = max(len(beam_pixels(beam, pixel)) // 2, 2 * _RINGING_REACH)
     y, x = (slice(max(side.start - reach, 0), side.stop + reach) for side in scene.box.inner)
-    restored = _restored(scene.residual[y, x], scene.model[y, x], scene.noise, beam, pixel)
+    edges = edges and edges.within(scene.box.whole).within((y, x))
+    restored = _restored(scene.residual[y, x], scene.model[y, x], scene.noise, beam, pixel, edges)
     return restored[relative_slices(scene.box.inner, (y, x))]
 
 
-def _restored(residual: Pixels, model: Pixels, noise: float, beam: Beam, pixel: float) -> Pixels:
+def _restored(
+    residual: Pixels, model: Pixels, noise: float, beam: Beam, pixel: float, edges: Edges | None
+) -> Pixels:
     restored = _add_convolved(residual.copy(), model, beam_pixels(beam, pixel))
     if beam.minor < _UNALIASED_BEAM * pixel:
-        patches = bright_patches(model, _RINGING_POINT * noise)
-        while some := list(islice(patches, _POINTS_AT_ONCE)):
-            _remove_ringing(restored, model, some, beam, pixel)
+        _redraw_points(restored, residual, model, _RINGING_POINT * noise, beam, pixel, edges)
     return restored
+
+
+def _redraw_points(
+    restored: Pixels,
+    residual: Pixels,
+    model: Pixels,
+    level: float,
+    beam: Beam,
+    pixel: float,
+    edges: Edges | None,
+) -> None:
+    """Draw the points above `level` as true Gaussians, in place."""
+    done = []
+    if edges:
+        height = partial(beam_at, Beam(beam.major / pixel, beam.minor / pixel, beam.angle))
+        done = redraw_edge_points(restored, residual, model, edges, height, level, _RINGING_REACH)
+    patches = (e for e in bright_patches(model, level) if not any(_peaks_in(e, r) for r in done))
+    while some := list(islice(patches, _POINTS_AT_ONCE)):
+        _remove_ringing(restored, model, some, beam, pixel)
+
+
+def _peaks_in(patch: Region, region: Region) -> bool:
+    """Return whether a patch's middle lies in a region."""
+    return all(
+        b.start <= (a.start + a.stop) // 2 < b.stop for a, b in zip(patch, region, strict=True)
+    )
 
 
 def _remove_ringing(
