@@ -12,7 +12,13 @@ from skyfacet.science.deconvolution import choose_minor_cycle_limits
 from skyfacet.science.deconvolution.beam import fit_beam
 from skyfacet.science.deconvolution.edge_points import Edges
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
-from skyfacet.science.deconvolution.restoring import beam_at, find_sources, restore, restore_core
+from skyfacet.science.deconvolution.restoring import (
+    beam_at,
+    find_sources,
+    restore,
+    restore_core,
+    restore_with_edge_points,
+)
 from skyfacet.science.weighting import Weighting
 from tests.support.random_skies import PIXEL, Case, Source
 
@@ -58,10 +64,10 @@ def shown(y, x):
 def test_a_point_at_an_edge_is_restored_as_the_beam_shows_it(place):
     scene = cleaned(point(*place))
     assert np.abs(restore(scene, BEAM, 1) - shown(*place)).max() > 30 * NOISE
-    restored = restore(scene, BEAM, 1, EDGES)
+    restored, points = restore_with_edge_points(scene, BEAM, 1, EDGES)
     assert np.abs(restored - shown(*place)).max() < 6 * NOISE
-    brightest = np.sort(find_sources(scene, restored, NOISE), order="peak")[-1]
-    assert brightest["peak"] == pytest.approx(shown(*place).max(), abs=6 * NOISE)
+    [row] = find_sources(scene, restored, NOISE, edge_points=points)
+    assert [row["y"], row["x"], row["flux"]] == pytest.approx([*place, 1], abs=0.003)
 
 
 def test_a_neighbour_keeps_its_own_components():

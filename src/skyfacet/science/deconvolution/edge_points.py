@@ -5,7 +5,7 @@ right only as the PSF shows it, and only within the image. The restoring beam sh
 point is fitted to what the PSF shows, and drawn in place of its components.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -17,10 +17,11 @@ from skyfacet.science.deconvolution.minor_cycles import Pixels, Region, relative
 PSF_SIDE = 96
 """Pixels across the part of the PSF that is needed."""
 
-_DEPTH = 7  # pixels: any further from an edge, a model has room for a point
+_DEPTH = 3  # pixels: any further from an edge, the lopsided kernel of `subpixel` holds a point
 _APART = 14  # pixels, within which a point must be the brightest
-_RINGING_LENGTHS = 4, 7, 12, 18  # pixels: the longest that takes in no neighbour fits best
+_RINGING_LENGTHS = 4, 7, 12, 17, 22  # pixels: the longest that takes in no neighbour fits best
 _FITTED = 4  # pixels to either side of a peak
+_WHOLE = 0.01  # of a flux: the most that may be unexplained, if a point has all of it
 _CLEARLY = 1.5  # with 1, a few barely resolved sources came out worse
 
 Floats = NDArray[np.floating]
@@ -46,11 +47,12 @@ def redraw_edge_points(
     beam: BeamAt,
     level: float,
     reach: int,
-) -> list[Region]:
+) -> list["EdgePoint"]:
     """Draw the points at an edge as the beam would show them, in place.
 
     What a point does not explain stays in the image, as a residual does. A source is left as it is
-    unless that is clearly less than what redrawing changes, so a resolved one or a pair keeps its model.
+    unless that is clearly less than what redrawing changes. So one that is resolved, or a pair,
+    keeps its model if that rings little.
 
     Args:
         restored: [y, x], the residual plus the model convolved with the beam, in Jy/beam.
@@ -62,30 +64,35 @@ def redraw_edge_points(
         reach: How many pixels to either side of its peak may change.
 
     Returns:
-        The patches of the model whose components were replaced.
+        The points that were drawn.
     """
-    seen, replaced = _overlap(edges.seen, np.s_[0 : len(model), 0 : model.shape[1]]), list[Region]()
+    seen, drawn = _overlap(edges.seen, np.s_[0 : len(model), 0 : model.shape[1]]), list[EdgePoint]()
     for peak in _peaks_at_edges(restored, edges.seen, seen, level):
         window = _around(peak, reach, seen)
         patches = [_around(peak, length, seen) for length in _RINGING_LENGTHS]
         fits = [
-            _PointFit.of(residual, model, edges.psf, peak, patch, window)
+            EdgePoint.of(residual, model, edges.psf, peak, patch, window)
             for patch in patches
-            if not any(_overlaps(patch, each) for each in replaced)
+            if not any(_overlaps(patch, each.patch) for each in drawn)
         ]
         if best := min(fits, key=lambda each: each.unexplained, default=None):
             change = best.change(model, beam, window)
             if _CLEARLY * best.unexplained < np.abs(change).max():
                 restored[window] += change
-                replaced.append(best.patch)
-    return replaced
+                drawn.append(best)
+    return drawn
+
+
+def point_at(peak: NDArray[np.intp], points: Iterable["EdgePoint"]) -> "EdgePoint | None":
+    """Return the point that peaks on a pixel, if any does."""
+    return next((each for each in points if np.abs(peak - [each.y, each.x]).max() < 1), None)
 
 
 def _overlaps(one: Region, other: Region) -> bool:
     return all(side.start < side.stop for side in _overlap(one, other))
 
 
-class _PointFit(NamedTuple):
+class EdgePoint(NamedTuple):
     """A point that stands for a patch of the model."""
 
     patch: Region
@@ -104,7 +111,7 @@ class _PointFit(NamedTuple):
         peak: tuple[int, int],
         patch: Region,
         window: Region,
-    ) -> "_PointFit":
+    ) -> "EdgePoint":
         lags, near = np.arange(len(psf)) - len(psf) // 2, _around(peak, _FITTED, window)
 
         def shifted(rows: Floats, columns: Floats) -> Floats:
@@ -127,6 +134,11 @@ class _PointFit(NamedTuple):
         rest = dirty - point(fit, window)
         unexplained = float(np.abs(rest + residual[window]).max())
         return cls(patch, fit[0], peak[0] + fit[1], peak[1] + fit[2], rest, unexplained)
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether it explains so much that its flux is truer than the sum of its components."""
+        return self.unexplained < _WHOLE * self.flux
 
     def change(self, model: Pixels, beam: BeamAt, window: Region) -> Floats:
         """Return what a window of the restored image gains if the point replaces the patch."""

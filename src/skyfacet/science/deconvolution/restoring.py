@@ -18,7 +18,12 @@ from skyfacet.science.deconvolution.deblending import (
     SourcePixels,
     separate_sources,
 )
-from skyfacet.science.deconvolution.edge_points import Edges, redraw_edge_points
+from skyfacet.science.deconvolution.edge_points import (
+    EdgePoint,
+    Edges,
+    point_at,
+    redraw_edge_points,
+)
 from skyfacet.science.deconvolution.filters import highest_near, mix
 from skyfacet.science.deconvolution.gaussian_fits import fit_gaussian
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
@@ -190,6 +195,13 @@ def restore(scene: BoxImages, beam: Beam, pixel: float, edges: Edges | None = No
     """Return a box's restored image in Jy/beam: the residual plus the model convolved with the
     beam. Bright points at the image's `edges` are redrawn only if those are given.
     """
+    return restore_with_edge_points(scene, beam, pixel, edges)[0]
+
+
+def restore_with_edge_points(
+    scene: BoxImages, beam: Beam, pixel: float, edges: Edges | None
+) -> tuple[Pixels, list[EdgePoint]]:
+    """Return that image, and the points at the edges that were redrawn in it."""
     edges = edges and edges.within(scene.box.whole)
     return _restored(scene.residual, scene.model, scene.noise, beam, pixel, edges)
 
@@ -199,17 +211,20 @@ def restore_core(scene: BoxImages, beam: Beam, pixel: float, edges: Edges | None
     reach = max(len(beam_pixels(beam, pixel)) // 2, 2 * _RINGING_REACH)
     y, x = (slice(max(side.start - reach, 0), side.stop + reach) for side in scene.box.inner)
     edges = edges and edges.within(scene.box.whole).within((y, x))
-    restored = _restored(scene.residual[y, x], scene.model[y, x], scene.noise, beam, pixel, edges)
+    restored, _ = _restored(
+        scene.residual[y, x], scene.model[y, x], scene.noise, beam, pixel, edges
+    )
     return restored[relative_slices(scene.box.inner, (y, x))]
 
 
 def _restored(
     residual: Pixels, model: Pixels, noise: float, beam: Beam, pixel: float, edges: Edges | None
-) -> Pixels:
+) -> tuple[Pixels, list[EdgePoint]]:
     restored = _add_convolved(residual.copy(), model, beam_pixels(beam, pixel))
-    if beam.minor < _UNALIASED_BEAM * pixel:
-        _redraw_points(restored, residual, model, _RINGING_POINT * noise, beam, pixel, edges)
-    return restored
+    if beam.minor >= _UNALIASED_BEAM * pixel:
+        return restored, []
+    level = _RINGING_POINT * noise
+    return restored, _redraw_points(restored, residual, model, level, beam, pixel, edges)
 
 
 def _redraw_points(
@@ -220,15 +235,18 @@ def _redraw_points(
     beam: Beam,
     pixel: float,
     edges: Edges | None,
-) -> None:
-    """Draw the points above `level` as true Gaussians, in place."""
+) -> list[EdgePoint]:
+    """Draw the points above `level` as true Gaussians, in place. Return those at the edges."""
     done = []
     if edges:
         height = partial(beam_at, Beam(beam.major / pixel, beam.minor / pixel, beam.angle))
         done = redraw_edge_points(restored, residual, model, edges, height, level, _RINGING_REACH)
-    patches = (e for e in bright_patches(model, level) if not any(_peaks_in(e, r) for r in done))
+    patches = (
+        e for e in bright_patches(model, level) if not any(_peaks_in(e, p.patch) for p in done)
+    )
     while some := list(islice(patches, _POINTS_AT_ONCE)):
         _remove_ringing(restored, model, some, beam, pixel)
+    return done
 
 
 def _peaks_in(patch: Region, region: Region) -> bool:
@@ -442,6 +460,7 @@ def find_sources(
     beam: Beam | None = None,
     pixel: float = 1.0,
     least_noise: float = 0.0,
+    edge_points: Sequence[EdgePoint] = (),
 ) -> NDArray[np.void]:
     """Find the sources in a box, by joining components within about a beam of each other.
 
@@ -450,6 +469,7 @@ def find_sources(
     peak. Its spectral index is that of `indices` there. Each is also fitted with a Gaussian, for
     which `beam` is the restoring one, on pixels of `pixel` radians. By default it is round.
     Its errors follow from the noise around it, or from the image's `least_noise`.
+    One of the `edge_points` is listed as it was drawn, since its components ring.
     """
     beam = beam or Beam(scene.beam * pixel, scene.beam * pixel, 0)
     beam = Beam(beam.major / pixel, beam.minor / pixel, beam.angle)
@@ -460,6 +480,8 @@ def find_sources(
         for source in island:
             top = np.abs(source.heights).argmax()
             flux = source.components.sum() + scene.residual[*source.places[top]]
+            if (drawn := point_at(source.places[top], edge_points)) and drawn.is_whole:
+                flux = drawn.flux
             is_listed = min(abs(source.heights[top]), abs(flux)) > FAINTEST_SOURCE * noise
             listed += [(source, top, flux)] if is_listed else []
             island_flux += flux if is_listed else source.components.sum()
@@ -469,6 +491,8 @@ def find_sources(
                 middle, width = _middle_and_width(
                     source, int(top), flux, restored, noise, scene.beam
                 )
+                if drawn := point_at(place, edge_points):
+                    middle = np.clip([drawn.y, drawn.x], place - 0.5, place + 0.5)
                 index = np.nan if indices is None else indices[*place]
                 summary = *(middle + corner), flux, peak, width, index, island_flux, len(listed)
                 fit = _noise_and_fit(scene, restored, source, middle, width, beam, least_noise)
