@@ -14,4 +14,4 @@ The verdict took each trough for a fault of its own, and held their number again
 
 **Cost.** One maximum filter for each box that has a trough.
 
-**What is left.** Why cleaning leaves those rings was not traced. Nor was it why the faint fluxes of two of these skies were 4 and 5% low, where the aim is 10%. A run of an earlier release lacks the new count, and so keeps its verdict.
+**What is left.** On a larger sky the rings were [the ripples of points between pixels](edge-point-rings-when-restored.md), which the ionosphere had left too unlike points to be redrawn. It was not traced why the faint fluxes of two of these skies were 4 and 5% low, where the aim is 10%. A run of an earlier release lacks the new count, and so keeps its verdict.
