@@ -27,6 +27,7 @@ from skyfacet.science.calibration.gains.gain_table import Floats, GainTable
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.sources.outside import on_pixels
 from skyfacet.science.deconvolution import reported_noise, restored_noise
+from skyfacet.science.deconvolution.edge_points import PSF_SIDE, Edges
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import (
     LARGEST_CORE,
@@ -39,6 +40,7 @@ from skyfacet.science.deconvolution.restoring import (
     find_sources,
     index_map,
     restore_sub_band,
+    restore_with_edge_points,
     with_points,
 )
 from skyfacet.science.image_checks import ImageChecks
@@ -86,7 +88,8 @@ class Restore(ResidualOperation):
         materials, psf = super().prepare(job, store), self.psf.image(store)
         fits = [_beam_and_peak(store, psf.plane(each)) for each in materials.joined]
         beams, peaks = tuple(beam for beam, _ in fits), tuple(peak for _, peak in fits)
-        materials = replace(materials, band_beams=beams, band_peaks=peaks)
+        edges = Edges(job.layout.image.window, read_middle(store, psf, PSF_SIDE))
+        materials = replace(materials, band_beams=beams, band_peaks=peaks, edges=edges)
         outside = _outside_sources(store, self.gains, job, materials) if self.gains else ()
         transients = self.residual.read(store).transients
         return replace(materials, outside=tuple(outside), transients=transients)
@@ -142,7 +145,8 @@ class Restore(ResidualOperation):
         points = list(_points_to_list(materials, facet.job.layout.image))
 
         def restore(scene: BoxImages) -> tuple[list[Pixels], bytes, ImageChecks]:
-            pixels, indices = state.restored(scene), None
+            pixels, drawn = restore_with_edge_points(scene, materials.beam, pixel, materials.edges)
+            indices = None
             add_wings = partial(state.add_far_wings, scene)
             add_wings(materials.beam, pixels)
             if isinstance(scene, JoinedBoxImages):
@@ -153,7 +157,8 @@ class Restore(ResidualOperation):
             flat = BoxImages(
                 scene.box, scene.residual, model, None, scene.beam, goes_on=self.goes_on
             )
-            find = partial(find_sources, flat, pixels, noise, indices, materials.beam, pixel, least)
+            measures = noise, indices, materials.beam, pixel, least
+            find = partial(find_sources, flat, pixels, *measures, drawn)
             # It is mostly Python, so threads would take turns.
             found = in_child(facet, find, math.inf) if in_processes else find()
             found, seen = _seen_sources(found, image), _seen_part(scene, image)
