@@ -23,6 +23,7 @@ The stored pixels of those two corners now give 10 and 7 sigma. These are worst 
 | any of those in the middle | 226 | not changed | |
 
 Of 56 plain cleans of `benchmarks.edge_points`'s skies from seed 977000, with uniform or Briggs weights, 20 had a pixel above 50 sigma. Now 4 have, and none is worse.
+The small sky of `benchmarks.rehearsal.recording --screens --seed 503` went from 352 sigma to 85. That worst pixel is now on a point 32 pixels inside, and the worst at an edge has 35.
 In the catalogue, the mean error of a point beyond an edge fell from 1.4 pixels and 6.6% to 0.001 and 0.3%. Resolved sources there are placed better, and their fluxes are no better on average: 5 of 55 are worse, and 7 better.
 
 **Tried in vain.**
@@ -32,7 +33,7 @@ In the catalogue, the mean error of a point beyond an edge fell from 1.4 pixels 
 - With a factor of 1 in place of 1.5, three of 49 barely resolved sources became up to 30% worse.
 - Redrawing within seven pixels of the edge also mends the fourth row, but [the model's own kernel](edge-point-is-redrawn.md) is held to be exact from three pixels on.
 
-**Test.** `tests/science/test_edge_points.py`.
+**Test.** `tests/science/test_edge_points.py`. A close pair is its expected failure.
 
 **Cost.** Restoring reads the PSF's middle, and takes about 10 ms for each such peak, twice.
 

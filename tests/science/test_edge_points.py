@@ -107,3 +107,11 @@ def test_a_clean_restores_a_point_just_beyond_its_corner_without_ringing():
     true = source.flux * beam_at(run.beam, rows - source.y * PIXEL, columns - source.x * PIXEL)
     noise = run.history.latest("image").statistics["thermal_noise"]
     assert np.abs(run.image - true).max() < 8 * noise
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/edge-point-rings-when-restored.md"
+)
+def test_a_close_pair_beyond_an_edge_is_restored_as_the_beam_shows_it():
+    restored = restore(cleaned(point(30, -0.25) + 0.4 * point(32, -0.2)), BEAM, 1, EDGES)
+    assert np.abs(restored - shown(30, -0.25) - 0.4 * shown(32, -0.2)).max() < 50 * NOISE
