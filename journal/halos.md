@@ -1,5 +1,7 @@
 # Halos around bright sources, behind a screen
 
+[A later schedule](one-schedule.md) finds screens sooner, and no longer cleans the thin sample again.
+
 **The problem.** A run that was thinned as vast data are ended at 1.37 times the noise behind a screen of 9.5 degrees, and read its data four times. Its residual was at the noise, so the excess was in the model, as a halo around each bright source.
 
 **The cause** is a race. A fused pass gives one residual to both cleaning and the solve. A round takes all of an error that its mask lets it fit, and a solve takes 0.7 of it. Where both can fit the same error, they swing to a share of 1 / 1.7 for the model, and then nothing moves, since the residual is flat.
