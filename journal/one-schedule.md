@@ -50,11 +50,14 @@ These skies guided the design, and some rows lack its last small changes. 6f4d27
 | 52103 | 47, 74 (419) | 32, 54 (128) | 1.58, 565 | 1.01, 20 |
 
 So **neither 1.4 times the speed behind an ionosphere, nor the same speed without one, is shown.** Both read the data 2.8 times at 1 degree, and 3.1 or 3.2 times at 10. The better images may be owed to the bug fixes since that release.
-SEEDS
+Nine more new seeds, 52203 to 52211, ran in one process at 10 degrees, and read the data 3.1 to 3.6 times. Their errors were 1.01 to 1.03, but one had an artefact of 160, and one a bright flux that was 5.2% low. Neither was traced, or run on older code.
 
 **The ladder of large arrays** first had 3 of 38 new skies worse, and none better. In two, phases of 70 and 80 degrees that were still being found passed for a loss, and then for a screen. In the third a shallow second model gave poor directions.
 A loss now counts only if its solve changed the common gains by under 0.2 radians, and early directions need that depth of 15%. Those three then had errors of 3.57, 1.71 and 6.29, against 3.00, 1.67 and 6.29 before, so the first is still worse.
-LADDER
+The rest of the 38 were not run again. None of 7 more from the ladder, 8 crowded skies and 20 from the trial of harm was worse or better. The last have too few antennas for any of these rules.
+
+**A trial that nothing prompted found false screens** on the sky of `test_the_image_keeps_nothing_that_was_fitted_to_the_holes_of_a_sample`, and the run diverged and gave up its gains. Sidelobes of 0.35 had kept a third of the flux out of its model, and the screens fitted that.
+Such a trial now needs a second round that has reached a tenth of the first peak. The trials above came before this rule, which only removes trials. Screens that are once found are still never given up.
 
 ## What failed
 

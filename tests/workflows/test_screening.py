@@ -46,6 +46,11 @@ def test_screens_are_tried_by_the_first_solve_that_could_show_them(found, looks)
     assert next_solve(looking(), 5, **found)[1] == looks
 
 
+def test_they_are_not_tried_unprompted_if_high_sidelobes_keep_the_rounds_shallow():
+    state = looking().end(**NOISY).end(**NOISY | {"rms": 5, "threshold": 300})
+    assert not next_solve(state, 3, new_directions=8, rest_snr=100)[1]
+
+
 @pytest.mark.parametrize(("snr", "looks"), [(33, False), (60, True)])
 def test_a_trial_that_found_none_is_repeated_only_if_it_would_now_see_far_better(snr, looks):
     state, _ = next_solve(looking(), 5, peaks_lost=0.02, rest_snr=30)

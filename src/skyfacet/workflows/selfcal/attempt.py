@@ -1,5 +1,6 @@
 """Where a self-calibration stands, as one immutable value."""
 
+import math
 from dataclasses import dataclass, replace
 from enum import Enum, auto
 from itertools import takewhile
@@ -118,6 +119,11 @@ class Attempt(Candidate):
         alike = (each for each in rounds if are_alike(each.data, rounds[-1].data))
         own = (each for each in alike if UNCALIBRATED not in each.operation.inputs["residual"])
         return min(own, key=lambda each: each.statistics["noise"], default=rounds[-1])
+
+    def depth_after(self, rounds: int | None = None) -> float:
+        """Return the threshold after so many rounds, or all, over the peak that the first found."""
+        found = [each.statistics for each in self.rounds[:rounds]]
+        return found[-1]["threshold"] / (found[0]["peak"] or 1) if found else math.inf
 
     def brightening_since(self, earlier: StepOutcome) -> float:
         """Return the factor by which gains have brightened the sky, from a round to the last."""

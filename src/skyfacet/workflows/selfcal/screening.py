@@ -25,6 +25,7 @@ _WORTH_A_LOOK = 1e-3
 phases of 2 degrees, below which a screen changes little and costs as much as ever."""
 
 _STILL_WRONG = 0.2  # radians of change in the common gains, whose errors then pass for a loss
+_LEAVES_LITTLE = 0.1  # of the first peak, as the threshold of a round
 _LEAST_EXPECTED = 2.0  # half of the signal that a trial must show, as it is known no better
 _CLEARER = 2.0  # times the signal that was expected of a trial which found no screens
 _WITHIN_NOISE = 1.0  # the chi squared of a step of the screens, for each of their unknowns
@@ -73,13 +74,15 @@ def _looks_unprompted(stage: SelfcalStage, attempt: Attempt) -> bool:
 
     Waiting for those would cost a pass, and a round that cleans the halos. A trial on a sample
     costs less, if there are more bright sources than directions, and they would show slight phases.
+    It needs a PSF so clean that two rounds have gone deep, or screens would fit what those left.
     """
     if not (stage.solver.refinement and attempt.solves and attempt.solves[-1].data.thin):
         return False
     found = attempt.solves[-1].statistics
     chosen = found.get("new_directions", 0) - found.get("outside_sources", 0)
     would_show = _WORTH_A_LOOK * found.get("rest_snr", 0) ** 2 > _LEAST_EXPECTED
-    return would_show and chosen >= stage.solver.refinement.directions > 0
+    has_sky = attempt.depth_after(2) < _LEAVES_LITTLE
+    return would_show and has_sky and chosen >= stage.solver.refinement.directions > 0
 
 
 def _follow_model(stage: SelfcalStage, attempt: Attempt) -> bool:

@@ -27,7 +27,7 @@ with whole steps it would change its sign for ever."""
 
 MAX_FIRST_REFINEMENTS = 4
 
-_HAS_BRIGHTEST = 0.15  # the `_depth` at which a large array's second model may give directions
+_HAS_BRIGHTEST = 0.15  # the depth at which a large array's second model may give directions
 _READS_TO_FOLLOW = 4  # a move of the sky: one shows it, and three rounds reach the noise again
 
 
@@ -65,7 +65,7 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
     if not refinement:
         return replace(solver, pooling=attempt.pooling if stage.cycle.adaptive else 1)
     if rounds and not attempt.amplitudes_wait:
-        complete |= _depth(attempt) < safeguards.SHALLOW_ENOUGH
+        complete |= attempt.depth_after() < safeguards.SHALLOW_ENOUGH
     # Each search sees deeper than the last, as the residual falls.
     searches = major_cycle.place in (0, 2) or attempt.has_found_outside_source
     searches |= screening.have_just_settled(attempt)  # its sample shows what they leave
@@ -76,7 +76,8 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
         searches = major_cycle.place > 0 or settings.samples_evenly
         is_damped = major_cycle.place > 0 or not settings.samples_evenly
     mature = len(rounds) > 2 or is_deep or bool(settings.branch)
-    mature = mature or bool(settings.wider and len(rounds) > 1 and _depth(attempt) < _HAS_BRIGHTEST)
+    if settings.wider and len(rounds) == 2:
+        mature = mature or attempt.depth_after() < _HAS_BRIGHTEST
     refinement = replace(
         refinement,
         model_moves=not is_deep,
@@ -203,11 +204,6 @@ def as_evidence(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> 
 def doubt_of_positions(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> str | None:
     centred = is_centred(settings, attempt)
     return safeguards.reason_to_doubt_positions(as_evidence(settings, attempt, solve), centred)
-
-
-def _depth(attempt: Attempt) -> float:
-    """Return the last round's threshold, over the peak that the first found."""
-    return attempt.rounds[-1].statistics["threshold"] / (attempt.rounds[0].statistics["peak"] or 1)
 
 
 def _is_late(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
