@@ -1,6 +1,6 @@
 # Not waiting for a starved machine
 
-**Problem.** On [64 shared machines](where-the-time-goes.md#what-stands-in-the-way) the PSF took three times as long as before, and the leader four times tried in vain to move the facet of a starved machine.
+**Problem.** On [64 shared machines](where-the-time-goes.md#what-stood-in-the-way-at-12dd91a1) the PSF took three times as long as before, and the leader four times tried in vain to move the facet of a starved machine.
 In the rehearsal, one machine that was twelve times as slow took that pass from 27 s to 87, and its facet never moved. Much of that figure was the rehearsal's own fault, as below.
 
 ## Why the facet stayed

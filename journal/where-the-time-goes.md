@@ -4,7 +4,7 @@
 One machine cannot tell, because its nodes share their cores and have no links.
 
 **This is not the full size.** The true run has 400 TB on 4,000 cores. We can borrow at most 2,048 cores, with 32 GB of disk a machine, and the budget left would hold those for 20 minutes, which is less than one run.
-It allows two runs on 64 machines of 8 cores, one before and one after a round of changes. They have the true run's 2,000 antennas, half of its pixels for each machine, and a sixtieth of its visibilities for each.
+It allows a few runs on 64 machines of 8 cores, each after a round of changes. They have the true run's 2,000 antennas, half of its pixels for each machine, and a sixtieth of its visibilities for each.
 So fixed costs weigh far more here than they would there. The 1.1e11 visibilities are generated as they stream, at 118 ns each, and no disk holds them. Images go to Ceph, with a 4+2 code on the same machines.
 
     python -m benchmarks.time_spent record machine-I.csv                          # on machine I
@@ -16,7 +16,7 @@ So fixed costs weigh far more here than they would there. The 1.1e11 visibilitie
     python -m benchmarks.rehearsal selfcal --nodes 64 --cores 8 --gib 31.3 --rack-nodes 4 --link 160 --generating 200 \
         --spread 0.2 --small-every 0 --set size=16384 --set channels=4000 --set dumps=14 --set field=3.3
 
-**The answer.** The run took 1,253 s before the changes and 929 s after them, on slower machines. That is 6.4 and 3.8 times the limit, where the aim is 2. Each is one run, and both images had 1.01 times the thermal noise.
+**The answer.** The run took 1,253 s at first, then 929 s on slower machines, and [lately 366 s](#with-the-short-schedule-at-d8d3c4ad) on quicker ones. That is 6.4, 3.8 and 2.9 times the limit, where the aim is 2. Each is one run, and every image had 1.01 times the thermal noise.
 
 ## How the tables are measured
 
@@ -160,9 +160,80 @@ The records of two machines were too large to fetch, so the table has 62. One of
 **The passes over all the data were slower.** The read computed for 1.5 times as long, which is the ratio of the two times for generating, so we put that down to the cores. The PSF's pass took three times as long, and the cores explain only half of that.
 Its hosts waited for their pulls from gridders, and the leader four times tried to move the facets of a starved machine. We cannot rule out that a change made this worse.
 
-## What stands in the way
+## What stood in the way at 12dd91a1
 
 - **Starved machines set every short phase.** The last tenth had lost 20 to 50% of their time in most phases, where all had lost 11%. Half of the machines finish an image in 4 s, and the last in 10. Each holds a facet and an OSD, and only a gridder's units are repeated elsewhere. Facets leave a slow host only in the middle of a long pass.
 - **Exact images go to Ceph at the links' rate**, and are read back before the next step begins. Storing them beside that step was not tried.
 - **The run is planned on one machine**, for 82 s, while 85% of the cores idle. We did not profile that. The rehearsal plans stored data of this size in 4 s, so most of it is probably the summarising of generated chunks.
 - **The long passes compute**, for 61 to 69% of the time, and send for 10 to 12%. In the true run they are most of the time, so it is [the gridders' arithmetic](gridders-limits.md) that matters there.
+
+## With the short schedule, at d8d3c4ad
+
+The command, the seed and the sizes were again the same. The changes were [dealt sums](dealt-sums.md), [a generated table and its chunks](generated-table.md), [cheaper rounds](cheaper-rounds.md), [the finishing of passes](finishing-passes.md), [starved hosts](starved-hosts.md) and [one schedule](one-schedule.md).
+**Much of the gain is not theirs.** These machines were quiet: under 1% of their time was stolen, where it had been 11%. Generating took 79 ns, where it had taken 178, and we had made it only about a sixth quicker. So no machine was starved, and the run says nothing about that.
+
+**The run took 366 s, which is 2.9 times its limit of 125 s.** The aim for this round was 2.5. The limit is the 63,800 core seconds that the workers computed, over 512 cores. It fell too, partly because gridders no longer fight over generating.
+The image had 1.01 times the noise and a worst artefact of 6 sigma, met every aim, and was called good. **Its counts and checksums were verified.** The machines were held for 124 core-hours.
+
+| phase | seconds | machines | half, s | 90%, s | last, s | computing, % | sending, % | disk, % | stolen, % | idle, % | awaiting facets, % | awaiting store, % | MB/s sent by each | work of the last, % | stolen from the last, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| before density | 7 | 64 | 0 | 0 | 0 | 0 | 2 | 1 | 0 | 97 |  |  | 2 | 0 | 0 |
+| density: stream | 6 | 64 | 6 | 6 | 6 | 48 | 15 | 1 | 0 | 36 | 0 | 0 | 19 | 96 | 0 |
+| density: finish | 16 | 64 | 6 | 7 | 15 | 12 | 14 | 2 | 0 | 72 |  |  | 37 | 122 | 0 |
+| thin-psf: stream | 3 | 64 | 3 | 3 | 3 | 25 | 22 | 2 | 0 | 51 | 0 | 0 | 89 | 101 | 0 |
+| thin-psf: finish | 3 | 63 | 2 | 2 | 3 | 9 | 19 | 6 | 0 | 66 |  |  | 156 | 115 | 0 |
+| thin-dirty: finish | 3 | 63 | 2 | 3 | 3 | 12 | 19 | 5 | 0 | 63 |  |  | 158 | 114 | 0 |
+| model-1-1 | 5 | 63 | 4 | 5 | 5 | 5 | 35 | 1 | 0 | 59 |  |  | 30 | 96 | 0 |
+| gains-1-1: stream | 4 | 63 | 4 | 4 | 4 | 37 | 10 | 1 | 0 | 51 | 12 | 0 | 13 | 94 | 0 |
+| residual-1-1: stream | 5 | 64 | 5 | 5 | 5 | 33 | 15 | 1 | 0 | 50 | 2 | 0 | 49 | 99 | 0 |
+| residual-1-1: finish | 3 | 63 | 2 | 2 | 3 | 7 | 10 | 3 | 0 | 79 |  |  | 54 | 122 | 0 |
+| model-2-1 | 4 | 63 | 4 | 4 | 4 | 7 | 24 | 1 | 0 | 68 |  |  | 24 | 83 | 0 |
+| residual-2-1: stream | 4 | 64 | 4 | 4 | 4 | 40 | 11 | 1 | 0 | 48 | 1 | 0 | 55 | 96 | 0 |
+| residual-2-1: finish | 4 | 63 | 2 | 3 | 3 | 9 | 10 | 3 | 0 | 78 |  |  | 49 | 130 | 0 |
+| model-2-2 | 6 | 64 | 3 | 4 | 6 | 7 | 20 | 1 | 0 | 72 |  |  | 10 | 133 | 0 |
+| residual-2-2: stream | 8 | 64 | 7 | 8 | 8 | 30 | 11 | 1 | 0 | 58 | 10 | 0 | 48 | 85 | 0 |
+| residual-2-2: finish | 6 | 64 | 2 | 2 | 6 | 7 | 10 | 3 | 0 | 80 |  |  | 52 | 170 | 0 |
+| model-2-3 | 4 | 64 | 3 | 4 | 4 | 5 | 27 | 1 | 0 | 67 |  |  | 8 | 153 | 0 |
+| residual-2-3: stream | 5 | 64 | 4 | 4 | 5 | 42 | 13 | 1 | 0 | 44 | 4 | 0 | 62 | 99 | 0 |
+| residual-2-3: finish | 6 | 64 | 2 | 3 | 6 | 8 | 10 | 3 | 0 | 79 |  |  | 52 | 142 | 0 |
+| outliers: stream | 5 | 64 | 4 | 5 | 5 | 34 | 10 | 2 | 0 | 54 | 2 | 0 | 32 | 117 | 0 |
+| thin-image | 7 | 64 | 6 | 7 | 7 | 5 | 16 | 3 | 0 | 77 |  |  | 44 | 108 | 0 |
+| psf-2: stream | 5 | 64 | 4 | 4 | 4 | 37 | 17 | 1 | 0 | 44 | 0 | 0 | 129 | 97 | 0 |
+| psf-2: finish | 5 | 64 | 3 | 3 | 4 | 10 | 17 | 4 | 0 | 69 |  |  | 147 | 102 | 0 |
+| residual-4-1: stream | 10 | 64 | 10 | 10 | 10 | 52 | 17 | 1 | 0 | 30 | 1 | 0 | 73 | 91 | 1 |
+| residual-4-1: finish | 5 | 64 | 2 | 2 | 5 | 6 | 9 | 3 | 0 | 82 |  |  | 42 | 164 | 0 |
+| model-4-2 | 6 | 64 | 5 | 5 | 5 | 7 | 24 | 1 | 0 | 68 |  |  | 19 | 120 | 0 |
+| psf: stream | 37 | 64 | 34 | 35 | 36 | 32 | 16 | 1 | 0 | 51 | 0 | 0 | 111 | 103 | 0 |
+| psf: finish | 10 | 64 | 2 | 3 | 10 | 7 | 16 | 5 | 0 | 73 |  |  | 117 | 108 | 0 |
+| residual-4-2: stream | 70 | 64 | 67 | 68 | 68 | 78 | 12 | 2 | 1 | 7 | 0 | 0 | 59 | 102 | 1 |
+| residual-4-2: finish | 7 | 64 | 2 | 3 | 6 | 9 | 18 | 5 | 0 | 67 |  |  | 131 | 119 | 0 |
+| model-4-3 | 8 | 64 | 7 | 7 | 8 | 6 | 24 | 2 | 0 | 68 |  |  | 21 | 129 | 0 |
+| residual-4-3: stream | 60 | 64 | 57 | 57 | 57 | 52 | 13 | 1 | 0 | 34 | 24 | 0 | 80 | 98 | 0 |
+| image | 6 | 63 | 6 | 6 | 6 | 5 | 12 | 3 | 0 | 80 |  |  | 57 | 121 | 0 |
+| the whole run | 360 | 64 | 334 | 336 | 345 | 36 | 13 | 2 | 0 | 49 |  |  | 59 | 101 | 0 |
+
+| seconds | at 12dd91a1 | now |
+|---|---|---|
+| accepting and planning the run | 98 | 12 |
+| a residual on the thin sample, with its finishing | 22 to 26 | 8, or 11 to 14 with a trial of screens |
+| all rounds of minor cycles, and restoring | 128 | 52 |
+| all finishing | 189 | 73 |
+| the streams of the density, PSF, read and delta of all the data | 388 | 171 |
+| TB sent | 1.4 | 1.35 |
+
+## What stands in the way
+
+To reach 2.5 times the limit the run must lose 55 s, and to reach 2 it must lose 115. The cores were idle for 49% of it.
+
+| seconds beyond the arithmetic | where | the measurement |
+|---|---|---|
+| 67 | the finishing of 14 passes | The cores are 63 to 82% idle, and links carry up to 158 MB/s of tiles to Ceph and back. A solve's tail of 3 to 4 s is one host's fit, with 1.4 to 1.7 times the median's work. The density and the PSF have tails of 8 and 7 s, which we did not trace. |
+| 48 | nine rounds and two restorings | They compute for 5 to 7% of the time, and spend 12 to 35% in the kernel. A profile of one host put most of its kernel's time on zeroing fresh pages, which these virtual machines take from their host. |
+| 35 | the streams of the density and of ten passes over samples | Each lasts 3 to 10 s, and is half idle. |
+| 29 | the delta | Gridders awaited the facets' model for 24% of it. One facet was also moved, and 684 units were gridded again. We fetched the wrong machine's log, so we do not know whether that host was slow. |
+| 25 | the stream of the PSF | Its gridders were busy for 28% of it, while 4.4 million contributions crossed links of 111 MB/s. |
+| 15 | the read | It computes for 78% of the time. |
+| 12 | accepting and planning | One machine does each. |
+
+A trial of screens, which this sky does not have, took two passes and a round, or about 20 s of those.
+**So fixed costs now set this run's time:** it has 25 steps, and a sixtieth of the true run's visibilities for each machine. They weigh far less in [the true run](the-true-run.md), which is bound by its arithmetic and its disks.
