@@ -7,6 +7,7 @@ and what we guessed wrong.
 |---|---|
 | **Bugs** | [one page each](bugs/README.md) |
 | **Since 6f4d27a4** | [our own HTTP server](own-http-server.md), [deadlines](deadlines.md), [slow links everywhere](slow-links-everywhere.md), [gains that undo dimming](dimming.md), [the errors of a clean](errors-of-a-clean.md), [what gains state](what-gains-state.md), [the promises at format 7](promises-at-format-7.md), [open reports](open-reports.md), [upgrading to 6f4d27a4](upgrading-to-6f4d27a4.md) |
+| **Speed, since 6f4d27a4** | [one schedule](one-schedule.md), [the screens' squares](squares-eight-at-a-time.md), [gains on each node](gains-on-each-node.md), [dealt sums](dealt-sums.md), [a generated table](generated-table.md), [planning on several cores](planning-on-several-cores.md), [starved hosts](starved-hosts.md), [the finishing of passes](finishing-passes.md), [cheaper rounds](cheaper-rounds.md); and what they gave [on real machines](the-short-schedule-on-real-machines.md), [in the true run](the-true-run.md), and [to the promises](promises-after-the-speed-work.md) |
 | **Since 513317c5** | [the new packages and format 6](format-6.md), [five seams](seams.md), [the native build](native-build.md), [the suite's schedule](suite-schedule.md), [one page of limits](limits.md), [a review of the fixes](review-of-wrong-answers.md), [a review of format 6](review-of-format-6.md), [what the rehearsal left out](true-pass.md), [the standing benchmarks](standing-benchmarks.md), [upgrading to 513317c5](upgrading-to-513317c5.md) |
 | **Speed, since 513317c5** | [calls over streams](streams.md), [one read and then deltas](deltas.md), [a wider sample in place of repairs](wider-sample.md), [coarse kernels](coarse-kernels.md), [one store for a model's terms](one-store.md), [directions by a carrier](carrier.md), [finishing a step](finishing-steps.md), [a predict's fixed seconds](predicts-fixed-seconds.md), [writing columns](writing-columns.md), [what an upload costs](checking-uploads.md), [the way out](exports.md), [rounded chunks](rounded-chunks.md), [fast minor cycles](fast-minor-cycles.md), [steered planes](steered-planes.md), [beside other programs](beside-others.md), [screens](screens.md), [a review of streams and writes](review-of-streams-and-writes.md), [one of deltas and kernels](review-of-deltas-and-kernels.md), [the promises with streams](promises-with-streams.md), [fewer bytes between machines](fewer-bytes.md), [thin lattices](thin-lattices.md), [idle cores](idle-cores.md), [faint fluxes](faint-fluxes.md), [one grid for a small plane](one-grid.md), [screens on vast images](screens-on-long-rays.md), [an index of history](history.md), [a slow leader](slow-leader.md), [a review of the index and uploads](review-of-the-index-and-uploads.md), [one of packing and lattices](review-of-packing-and-lattices.md), [one of bands and new features](review-of-bands-and-new-features.md), [one of shared reads and packed tiles](review-of-shared-reads-and-packed-tiles.md), [the promises with the index](promises-with-the-index.md), [with shared reads](promises-with-shared-reads.md), [the figures beside the release](speed-since-513317c5.md) |
 | **Where the time goes** | [a self-calibration on 64 machines](where-the-time-goes.md), [whole commands on 32 cores](whole-commands-on-32-cores.md), [a gridder](gridders-limits.md); and what followed: [fewer passes](fewer-passes.md), [packed tiles and quicker finishing](packed-tiles.md), [a sparse model as a list](listed-components.md), [shared reads](shared-reads.md), [even ends of passes](even-ends.md), [a band for each facet](shifted-bands.md), [twelve taps](twelve-taps.md) |

@@ -110,6 +110,7 @@ def test_so_does_a_narrow_window_of_very_deep_data():
     """No number of terms cleans this array to the noise, so only the spectra are held to it."""
     sources = [(10, 15, 3000.0, -0.7), (-20, 5, 1500.0, -2.0), (2, -22, 1000.0, 1.5)]
     case, misfit = misfit_beside_a_flagged_window(sources, 9e6)
+    assert misfit.std() < 250  # it is about 200, with any number of terms
     for x, y, *_ in sources:
         assert (misfit / case.fringe(x, y)[:, :12]).real.mean(axis=0).std() < 5
 

@@ -674,11 +674,11 @@ Of 705 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 
 | bug | state |
 |---|---|
-| [A dead antenna is kept beside a bright source](a-bright-source-hides-a-dead-antenna.md) | open |
-| [A sound night from a more compact array is brightened as it joins a field](a-compact-night-is-brightened.md) | open |
+| [A dead antenna is kept beside a bright source](a-bright-source-hides-a-dead-antenna.md) | partly fixed |
+| [A sound night from a more compact array is brightened as it joins a field](a-compact-night-is-brightened.md) | fixed |
 | [Beside a flagged window, a clean fitted flat spectra](a-flagged-window-flattens-spectra.md) | fixed |
 | [One flagged window spoilt a clean's residual and its predict](a-flagged-window-spoils-the-residual.md) | fixed |
-| [Beside a flagged window, a narrow one leaves false lines in very deep data](a-narrow-window-keeps-false-lines.md) | open |
+| [Beside a flagged window, a narrow one leaves false lines in very deep data](a-narrow-window-keeps-false-lines.md) | fixed |
 | [Adding a night changed the deep field's fluxes and spectra](a-night-moves-the-deep-flux-scale.md) | fixed |
 | [A node that answered pings, but could not work, stopped every run](a-node-that-cannot-work-looks-healthy.md) | fixed |
 | [An ingest ended in five seconds if a proxy answered 404 while its node restarted](a-proxys-404-ends-an-ingest.md) | fixed |
@@ -690,7 +690,7 @@ Of 705 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [A download whose reader had stopped was never closed](a-stalled-download-is-never-closed.md) | fixed |
 | [A commit that was too large for a site's own etcd passed for an outage](a-stock-etcd-is-called-out-of-reach.md) | fixed |
 | [Another account could stop the commands of a user who runs no service](a-stranger-stops-commands.md) | fixed |
-| [With a wrong model and true errors, a dimmed image is called good](a-wrong-model-hides-true-errors.md) | open |
+| [With a wrong model and true errors, a dimmed image is called good](a-wrong-model-hides-true-errors.md) | fixed |
 | [A right image was said to have fluxes 95% too low](a-wrong-model-passes-for-errors-of-gain.md) | fixed |
 | [Adding a night deleted a maser](adding-a-night-deletes-a-line.md) | fixed |
 | [Under `ulimit -v`, a command with no service never ended](address-limit-hangs-a-command.md) | fixed |
@@ -698,8 +698,8 @@ Of 705 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [An ingest on a slow link kept it full, and stored almost nothing](an-ingest-on-a-slow-link-never-ends.md) | fixed |
 | [An installed wheel could not ingest](an-installed-wheel-never-ingests.md) | fixed |
 | [Another program's H5parm was trusted](another-programs-h5parm-is-trusted.md) | fixed |
-| [Beyond 128 spectral windows, a bandpass's bins ignore their edges](bins-cross-the-edges-of-many-windows.md) | open |
-| [`--bits` rounds far above the noise beside several bright sources](bits-drown-a-field-with-bright-sources.md) | open |
+| [Beyond 128 spectral windows, a bandpass's bins ignore their edges](bins-cross-the-edges-of-many-windows.md) | fixed |
+| [`--bits` rounds far above the noise beside several bright sources](bits-drown-a-field-with-bright-sources.md) | partly fixed |
 | [`--bits` rounded a continuum to zero beside a maser](bits-erase-the-continuum-beside-a-maser.md) | fixed |
 | [With no service, a cancelled regrouping's name stayed taken](cancelled-copy-keeps-its-name.md) | fixed |
 | [A sender of a changed file added chunks before it found the change](changed-file-fills-a-shards-gaps.md) | fixed |
@@ -709,7 +709,7 @@ Of 705 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [`copy --from` wrote a deleted observation back into the store, for good](copy-from-brings-back-a-deleted-observation.md) | fixed |
 | [One damaged object of outliers' shares fails a run, and a scrub does not see it](damaged-shares-fail-a-run.md) | open |
 | [A bad card in a UVFITS file gives a traceback](damaged-uvfits-header-gives-a-traceback.md) | fixed |
-| [A dead antenna drowned an image, by most routes](dead-antenna-drowns-an-image.md) | fixed |
+| [A dead antenna drowned an image, by most routes](dead-antenna-drowns-an-image.md) | partly fixed |
 | [With few channels, the gains jumped to aliases of their delays, and lost the sky](delays-jump-to-their-aliases.md) | fixed |
 | [Deltas kept the error of a source that had faded](deltas-keep-the-error-of-a-faded-source.md) | fixed |
 | [An earlier client wrote raw data as corrected, and deleted a night's gains](earlier-client-misreads-a-run.md) | fixed |
@@ -760,3 +760,8 @@ Of 705 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [One user's unfinished uploads can fill etcd through the index](uploads-grow-the-index.md) | open |
 | [The verdict counted the wrong samples](verdict-miscounts-the-samples.md) | fixed |
 | [WSClean miscounts pixels on some borders, and refuses facets beyond its image](wsclean-and-the-borders-of-facets.md) | open |
+| [A faded source in a given model moved the whole sky onto itself](a-faded-source-moves-the-sky.md) | partly fixed |
+| [A sound night whose short baselines saw halos was dimmed as it joined a field](a-night-that-sees-halos-is-dimmed.md) | fixed |
+| [`--bits 10` gave 20 bits to plain noise with scattered flags](bits-store-plain-noise-at-20-bits.md) | partly fixed |
+| [A bright point at an edge was restored with the ringing of its model](edge-point-rings-when-restored.md) | partly fixed |
+| [The fit of diffuse sources subtracted a round's first points twice](the-diffuse-fit-saw-points-twice.md) | fixed |
