@@ -765,3 +765,4 @@ Of 705 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [`--bits 10` gave 20 bits to plain noise with scattered flags](bits-store-plain-noise-at-20-bits.md) | partly fixed |
 | [A bright point at an edge was restored with the ringing of its model](edge-point-rings-when-restored.md) | partly fixed |
 | [The fit of diffuse sources subtracted a round's first points twice](the-diffuse-fit-saw-points-twice.md) | fixed |
+| [A model whose fainter sources were a pixel out lost its sound gains](a-model-a-pixel-out-loses-its-gains.md) | fixed |

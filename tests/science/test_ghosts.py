@@ -70,22 +70,40 @@ def test_nor_if_the_model_is_on_another_scale(scale, coherence):
     assert not model_vouches(ModelPeak.figures(peaks, 1e-3))
 
 
-@pytest.mark.parametrize(("flux", "offset", "is_borne_out"), [(0.5, 0.4, True), (4, 3.5, False)])
-def test_the_slopes_of_displaced_sources_do_not_bear_a_model_out(flux, offset, is_borne_out):
-    """Their heights at the model's places are in about its proportions, as chance may have it."""
+def beside_a_second_source(flux: float, offset: float, variance: float = 3) -> dict[str, float]:
+    """Return the figures of an image whose second source is `offset` pixels from the model's."""
 
     def points(*sources):
         y, x = np.indices((32, 32))
-        return sum(f * np.exp(-((y - row) ** 2 + (x - at) ** 2) / 6) for row, at, f in sources)
+        squares = ((f, (y - row) ** 2 + (x - at) ** 2) for row, at, f in sources)
+        return sum(f * np.exp(-each / (2 * variance)) for f, each in squares)
 
     given, image = points((8, 8, 8), (22, 20, 0.5)), points((8, 8, 8), (22, 20 + offset, flux))
-    found = ModelPeak.figures(ModelPeak.brightest(given, image, 0 * image, np.s_[:, :]), 1e-3)
-    assert found["model_proportion"] > 0.9
-    assert model_confirms(found) == model_vouches(found) == is_borne_out
+    return ModelPeak.figures(ModelPeak.brightest(given, image, 0 * image, np.s_[:, :]), 1e-3)
 
 
-@pytest.mark.xfail(
+@pytest.mark.parametrize(("flux", "offset", "is_borne_out"), [(0.5, 0.4, True), (4, 3.5, False)])
+def test_the_slopes_of_displaced_sources_do_not_bear_a_model_out(flux, offset, is_borne_out):
+    """Their heights at the model's places are in about its proportions, as chance may have it."""
+    found = beside_a_second_source(flux, offset)
+    assert found["model_proportion"] > 0.9 and model_confirms(found) == is_borne_out
+
+
+@pytest.mark.parametrize("offset", [0.4, 1, 1.5])
+def test_a_model_whose_fainter_sources_are_a_pixel_out_vouches_for_its_gains(offset):
+    assert model_vouches(beside_a_second_source(0.5, offset, variance=1.1))
+
+
+MOVES_THE_SKY = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/a-faded-source-moves-the-sky.md"
 )
+
+
+@MOVES_THE_SKY
+def test_one_whose_sources_are_far_out_does_not_though_no_image_without_gains_shows_them():
+    assert not model_vouches(beside_a_second_source(4, 3.5))
+
+
+@MOVES_THE_SKY
 def test_nor_if_the_false_source_is_the_only_peak_of_the_model():
     assert not model_vouches(ModelPeak.figures([ModelPeak(30, 1, 0.02)], 1e-3))

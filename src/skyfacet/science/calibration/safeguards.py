@@ -356,10 +356,10 @@ def model_vouches(image: Figures) -> bool:
     be brighter on them than the image without gains is, and nearer to the model: twice as near if
     it is seen to lack those sources. See `ModelPeak`.
 
-    True gains dim none of the model's other sources, and leave none beside its place. Those that do
-    have moved the sky onto a source that the data lack, unless they only changed its scale.
+    True gains dim none of the model's other sources. Those that do have moved the sky onto a source
+    that the data lack, unless they only changed its scale.
     """
-    if image.get("model_dimmed") or image.get("model_missed"):
+    if image.get("model_dimmed"):
         return model_confirms(image)
     if image.get("model_proportion", 0) > _ROUGH_PROPORTION:
         return True
