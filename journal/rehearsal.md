@@ -105,10 +105,11 @@ On separate machines it was [within 20% once, and up to 80% too long once](strea
 | part | how |
 |---|---|
 | the table of chunks | Ingest's code cuts every eighth dump, which stands for its neighbours. |
-| a unit's time and bytes | The real operation runs here, on a stretch of each of four units. |
-| a pass | Two units for each gridder are rehearsed (`--units-each`). The rest go at the pace of whatever was busiest. |
-| later steps of one kind | They take the first one's time. |
-| decisions, and the time of minor cycles | They are those of a recorded run of 2,000 antennas and 1,024 pixels, scaled by the pixels. It read all the data once, and `--repair` adds three reads. `--screens` replays [one behind an ionosphere](halos.md#the-true-run). A suspected line is tested (`--no-suspects`). |
+| a unit's time and bytes | The real operation runs here, on a stretch of each of six units. |
+| gains and sums | A probe of the real operation finds which tables it reads again, and which facets get its sums: see [the true run](the-true-run.md#what-was-mended). A piece of a table costs each end 0.85 ms, and adding sums is assumed to cost 1 ns a byte. |
+| a pass | Four units for each gridder are rehearsed (`--units-each`). The rest go at the pace of whatever was busiest. |
+| later passes of one kind | They take the first one's time. Each round has its own. |
+| decisions, and the time of minor cycles | They are those of a recorded run of 2,000 antennas and 1,024 pixels, scaled by the pixels. It read all the data once, and `--repair` adds three reads. `--screens` replays [one behind an ionosphere](the-true-run.md). A suspected line is tested (`--no-suspects`). |
 | links, disks, Ceph and Ray | They have 10 Gbit/s, 1 GB/s, and the costs that were measured above. A call between workers [costs each end](streams.md#the-rehearsal) 1 ms and 1 ns a byte. |
 | the model | It is dense, unless `--components` makes it [a list](listed-components.md). |
 | cores | They are as fast as this machine's (`--slowness`), and nodes differ by 10% (`--spread`). |

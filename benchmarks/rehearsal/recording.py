@@ -2,8 +2,8 @@
 
 Run it again whenever the workflow gets a new kind of step, or decides by a new statistic. It takes
 about three minutes on four cores, and saves nothing unless the image meets every aim of quality.
-With `--screens` it takes twice as long, and needs `--anyway`: its two dumps refract a source in a
-corner beyond the last pixel, which leaves an artefact there. The recording has the verdict.
+With `--screens` it takes twice as long, and needs `--anyway`, since that sky keeps an artefact of
+over 100 sigma: see journal/the-true-run.md. The recording has the verdict.
 """
 
 import json
