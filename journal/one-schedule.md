@@ -39,7 +39,7 @@ So the round writes that list, and no step is added. Such a pass has the residua
 
 These skies guided the design, and some rows lack its last small changes. 6f4d27a4 gives the recorded sky 1.13 and 39, so something else had made that worse before this work.
 
-**On 24 machines** the run took 452 s for 3,049, with other changes of the same day and no rack lost. After its dirty image it made one read and one delta. Its error was 1.01, but **its worst artefact was 189, where the aim is 50.**
+**On 24 machines** the run took 452 s for 3,049, with other changes of the same day, on quicker machines, and with a rack lost. After its dirty image it made one read and one delta. Its error was 1.01, but its worst artefact was 189, until [points at an edge](bugs/edge-point-rings-when-restored.md) were mended.
 
 **The mid-size run** was timed in turn with 6f4d27a4 on 32 cores, with other changes of the day, and with new seeds. The host was busy, and mostly during our turns. The brackets have the seconds for which its cores waited, during both runs of a turn.
 
@@ -49,7 +49,7 @@ These skies guided the design, and some rows lack its last small changes. 6f4d27
 | 52102 | 37, 57 (174) | 47, 60 (587) | 1.37, 445 | 1.01, 17 |
 | 52103 | 47, 74 (419) | 32, 54 (128) | 1.58, 565 | 1.01, 20 |
 
-So **neither 1.4 times the speed behind an ionosphere, nor the same speed without one, is shown.** Both read the data 2.8 times at 1 degree, and 3.1 or 3.2 times at 10. The better images may be owed to the bug fixes since that release.
+That shows nothing about speed, but [a quiet repeat](the-short-schedule-on-real-machines.md#on-one-machine) does. Both read the data 2.8 times at 1 degree, and 3.1 or 3.2 times at 10. The better images may be owed to the bug fixes since that release.
 Nine more new seeds, 52203 to 52211, ran in one process at 10 degrees, and read the data 3.1 to 3.6 times. Their errors were 1.01 to 1.03, but one had an artefact of 160, and one a bright flux that was 5.2% low. Neither was traced, or run on older code.
 
 **The ladder of large arrays** first had 3 of 38 new skies worse, and none better. In two, phases of 70 and 80 degrees that were still being found passed for a loss, and then for a screen. In the third a shallow second model gave poor directions.

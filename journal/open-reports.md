@@ -13,7 +13,10 @@ Independent testers made these of 6f4d27a4, unless a row says otherwise. None ha
 | | Some faint skies with phases of 30 to 60 degrees, on 16 to 64 antennas, are called good with flux scales of 0.27 to 1.08, by this version too |
 | | `solve --no-normalise` would take the scale of a model that was not cleaned deeply. That was only read |
 | | A whole sky of 1e20 Jy ends in a `LinAlgError`, since the fixes of wild samples too |
-| the cluster | In the campaign `--tight` with seed 70110, a following run's finished steps vanished from its status. Its image was right |
+| | Since 6f4d27a4: of nine mid-size skies behind an ionosphere, one had an artefact of 160 sigma, and one a bright flux that was 5.2% low. Three others had faint fluxes 3 to 8% low, with 6f4d27a4 too |
+| | Since 6f4d27a4: screens that are once found are never given up, though an incomplete model can show false ones. A false warning of a burst appears on some skies with screens. One sky of the ladder in 38 is worse by the short schedule |
+| the cluster | Since 6f4d27a4: a facet moved on 64 quiet machines, and we do not know that its host was slow. `verify` read that run's 113 GB on one node, for over three minutes |
+| | In the campaign `--tight` with seed 70110, a following run's finished steps vanished from its status. Its image was right |
 | | `has_hung` might blame sound work for a throttled worker that still answers. That was only read |
 | | A run waits for its plan for ever if the source files change under a running service |
 | | A run says nothing new while there is no coordinator. Work that silences its whole worker is repeated until it is cancelled |

@@ -216,3 +216,17 @@ These were measured on 513317c5 or earlier code, and were not repeated.
 | `sharing` | A status's median and slowest 1% took 9 and 40 ms on SQLite, and 16 and 57 on etcd. | [here](status-latency.md) |
 | `true_plan --check 6` | The plan had 41,000 units and exchanged 2.0% of the input. Eight real units took at most 0.75 of their planned memory. | |
 | cleaning a crowded field | It kept 2.3 of 4 cores busy, where the aim was 75%. | [one run](crowded-fields.md) |
+
+## Cut from the guide after 6f4d27a4
+
+Of the plain passes: Beside the first version, a0e91b4, in the quietest of three turns, `standin` was inverted 3.9 times as fast and predicted 3.1 times. Generating and ingesting took a quarter longer.
+
+Of the calibrated pass, at 6f4d27a4: Today's code was timed only on a twelfth of those data. That took 1.35 to 1.72 s, against 1.75 to 2.40 with the release's kernels.
+
+| that release's aim | reached |
+|---|---|
+| a self-calibration three times as fast as 513317c5's | about twice: 40, 36 and 35 s, for 84, 70 and 75 |
+| a push with 0.6 of its CPU time | [0.74 to 0.79](checking-uploads.md#a-push-in-turn-with-the-releases-code) |
+| passes twice as fast where the exchange limits them | [1.7 to 1.8 times](listed-components.md#what-it-gains), or 1.0 to 1.3 with a dense model |
+| exports four times as fast | [about 2.9 times](exports.md), not timed in turn |
+| a site's day at twice the release's rate | [at most 1.3 times](a-day-on-separate-machines.md#what-bounds-it), in one run |

@@ -142,7 +142,16 @@ def test_a_night_of_a_lower_resolution_keeps_its_scale(survey, factor):
         assert float(warning.split("fluxes ")[1].split()[0]) == pytest.approx(factor, rel=0.02)
 
 
-@pytest.mark.parametrize(("halo", "factor"), [(1, 1), (0, 1.3)], ids=["halos", "too bright"])
+KEEPS_ITS_SCALE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/halos-hide-a-wrong-scale.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("halo", "factor"),
+    [(1, 1), (0, 1.3), pytest.param(1, 1.3, marks=KEEPS_ITS_SCALE)],
+    ids=["halos", "too bright", "both"],
+)
 def test_a_field_without_short_baselines_rescales_a_night_only_by_its_points(survey, halo, factor):
     points = tuple(each._replace(flux=0.6 + each.flux / 2) for each in FIELD)
     sky = points + tuple(each._replace(width=10) for each in points) * halo

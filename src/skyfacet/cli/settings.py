@@ -167,6 +167,8 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 pass
             case "afresh" | "cautious" | "holds_sky" | "sky_has_moved" | "first_model" if not value:
                 pass  # only cycles set them
+            case "least_screens" | "screens_follow_model" | "may_refract" if not value:
+                pass  # and these
             case "screens" if "bandpass" in group:  # of a refinement, and not of a strategy
                 pass
             case "refinements" if value:
